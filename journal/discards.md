@@ -46,3 +46,5 @@ The other's folder for them was blocked. `ranges rescue` read its copies from th
 An entry whose own bytes are damaged cannot be copied. A discarded verdict is kept without its rows if the node has no replica with the prepare, if a snapshot has replaced that first, or if its whole store is swept.
 
 **Tests.** `raftlog.TestAnEntryThatIsNotKnownToHaveCommittedLeavesACopy` and its neighbours, those of `rescue`, `whole.TestAWitnessThatRestartsBesideTwoOldDisksKeepsItsLastWrite`, which has 32 seeds, and `whole.TestAWitnessThatIsRebuiltBeforeItReturnsKeepsItsLastWrite`.
+
+**A model-run tester** cut off each of three nodes in turn under 24 writers, went back to 0.5, and dropped a column there. Its values stayed in the files until the nodes were upgraded again, and had left every file of the folders four minutes later. The files took tens of kB, so their size was left without a bound.

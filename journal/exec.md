@@ -42,3 +42,6 @@ The file is made with `O_TMPFILE` and mode 0600, so it never has a name, and no 
 **Not tried:** macOS.
 
 **Tests.** `e2e.TestPullExec`, `pull.TestAShellWithoutPipefailIsNeverUsed` and `pull.TestATemporaryFileIsPrivateAndHasNoName`.
+
+**A model-run tester** tried 26 commands, among them polars, pyarrow, DuckDB, filters and nested shells. polars maps its input and leaves the offset at zero, so `pull` failed after the command had done its work. The file's access time now shows such a reader, except on a mount with `noatime`.
+`wc -c` reads nothing, and needs `cat |`. A failure in the background or in `export x=$(...)` goes unseen, as in any shell. `FILTER | psql` stays as above: nothing outside the shell can reach that pipe.

@@ -19,3 +19,5 @@ The base is proved before the export is made, so that a refusal is quick and lea
 A proof says that the bytes were pulled, and not that they are the ones which the partner's database holds. The first draft of the test edited a base into exactly a later delivery's text, and it was accepted. The manual's recipes name the copy in the table's comment for that reason.
 
 **Tests.** `e2e.TestChangesAreToldOnlyFromAProvedBase` and `pull.TestNoChangesAreToldFromABaseThatIsEmptiedDuringTheDownload`.
+
+**A model-run tester** tried 14 bases. Those that 0.5 had pulled or piped, and a copy by `cp`, gave the right delete. Those that were cut, compressed again, doubled, or rewritten by pyarrow or polars were refused. A base that is cut to its header passes if an empty slice of the table was ever delivered, which is the limit above.

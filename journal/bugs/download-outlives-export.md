@@ -22,7 +22,7 @@ An export with no named snapshot takes its instant with it, so there is nothing 
 
 - **A run whose export was deleted** stops, or an operator could not stop one. It keeps its bytes, and the next run goes on from them.
 - **A later run of `--snapshot SCHEDULE`** starts afresh if the export has ended and the schedule has taken a newer snapshot. Going on would make tonight's job end with last night's copy, where release 0.5 gave tonight's. A job that gives the snapshot's full name always goes on, and so does a run that is under way.
-- **After three new exports in a row that brought nothing**, the run fails and keeps its bytes.
+- **Once new exports have brought nothing for `--retry-for`**, the run fails and keeps its bytes. If they end for another reason than time, three are enough.
 
 The exports of a folder are renewed together, since they are granted as one batch. Backups, the benchmark and the fault suite's client keep to one export, because they account for each by its id.
 
@@ -42,3 +42,12 @@ Release 0.5 was killed in five downloads of about 100 MB, and their exports went
 `TestBytesAreNotContinuedByAnotherFileOrOnceTheirInstantHasGone` and `TestAnEndedDownloadGivesWayToItsSchedulesLaterSnapshot`.
 
 **Cost.** Nothing until an export ends. A file is then read once more, beside the download, as after any restart. The Go client's `Base` can be read only once, so the rest of such a download is fetched whole.
+
+## What a tester found
+
+A model-run tester pulled in eleven ways at 1 MB/s, with leases of 4 and 8 s and live writes, while four nodes were rolled from 0.5 and back, paused and killed. No copy was wrong, but two things failed.
+
+- **A single Parquet file never finished.** Each renewal went back to the last whole row group, and the pieces that it fetched again counted as progress. Such a file is now renewed within its download, as a stream is, and only stored bytes count. `TestAParquetFileOutlastsExportsThatAreShorterThanARowGroup` shows it.
+- **Slices and changes gave up after three empty exports,** 17 to 33 s into a rolling restart. `TestARunOutlastsManyExportsThatBringNothing` and `client.TestRenewalsThatBringNothingComeToAnEnd` hold the limit that took its place.
+
+A part is still kept only once it is whole, so parts make no progress under a lease that is shorter than those in flight need.

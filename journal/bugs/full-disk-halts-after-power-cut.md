@@ -26,3 +26,5 @@ With the fix, three real nodes, one on a full disk of 400 MB, served all ten ran
 
 **Tests.** `whole.TestTwoNodesServeAfterAPowerCutThoughTheThirdHasNoRoom`, with two power cuts, on a full disk and at a quota. Its first form refused every new file, whatever the node had freed, which no disk does. It now has a disk that counts bytes.
 Also `e2e.TestANodeStartsOnAFullDiskFromItsReserve` and `upkeep.TestTheReserveIsDeletedOnlyForWantOfRoom`.
+
+**A model-run tester** filled the 200 MB disk of a node that 0.5 had made, and killed all three nodes, six times. The cluster served within seconds each time. Six seconds after the disk was freed, the reserve had only grown back to 122 kB, since it rests between tries.

@@ -50,3 +50,7 @@ A test of 1,100 joined conditions also showed that `a is null and b is null` got
 A program that sends back a stale listing without `If-Match` can give back a revoked table. A role cannot be changed, and a rotation touches no grant.
 
 **Tests.** `meta.TestAGrantWidensOnlyIfTheChangeSaysSo`, `meta.TestNoChangeThatIsLetThroughShowsAFurtherCell`, `whole.TestAdminsWhoRaceThroughFaultsUndoNoLimit`, `TestAnUpdateKeepsTheLimitsThatItDoesNotName`, `TestAnUpdateGivesBackNoTableThatWasRevokedMeanwhile`, `where.TestNoValueSwallowsWhatFollowsIt` and `where.TestARefusalSpellsBothReadings`.
+
+**A model-run tester** tried empty and null lists, a table given twice, a column that was dropped and added again, a forged `dropped_columns`, and a reader's last table. None widened a grant. Two things did.
+Before `upgrade finish`, `--where 'amount<500'` replaced `amount>=100` without a word, and nodes of 0.5 refused `--widen`. The command now makes the meta group's check itself, and sends the flag only from version 6: `TestAnUpdateWidensNoGrantUnaskedBeforeTheUpgradeIsFinished`.
+And `payer != payee` was read as the string `payee`, which passes every row, so a column's name now needs quotes. `amount in 1,500` stays two numbers, since no condition takes a separator of thousands.

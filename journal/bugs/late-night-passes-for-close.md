@@ -31,3 +31,5 @@ It now counts on from the time on which the nodes last agreed. That path was fou
 The fault suite's scheduled partner checks that an export is marked exactly if it is late, and is given only on request.
 
 **Cost.** After an outage at night, partners' jobs fail until they pass `--max-late`, so an alert tells the operator. The rule needs cluster version 6.
+
+**A model-run tester** paused two of three nodes across a scheduled time, before `upgrade finish`. Afterwards that snapshot was refused as a file, as parts, as the start of changes, to the `pull` of 0.5, and once its schedule was deleted. Before `upgrade finish` it is exported with no `late_s`, and only the list of snapshots says that it is late.

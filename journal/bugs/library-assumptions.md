@@ -18,3 +18,5 @@ Senders then asked each other replica in turn, and in the end the client was tol
 **The rule** is that a drop by a leader that is a member, and is not handing over, means busy. Those are the only other reasons in Raft's `stepLeader`. A transaction's first command is then refused with 429.
 A decision or a pin's command tries again, since giving it up would only leave locks behind. The status on the wire is the one that large commands already had, so no format changes.
 `replica.TestALeaderAtItsLimitOfUncommittedEntriesIsBusyAndStillLeads` is the test.
+
+**A model-run tester** sent 72 MB in 90 transactions to a leader whose followers were paused. The 44 that got 429 left no rows, and none got 503. The node's limits on requests refused them before Raft's was reached, so neither that limit nor the flush was tried on real nodes.

@@ -24,7 +24,7 @@ Each row must give every column, unless the table is missing or has no rows, or 
 | **Refuse in a table that has rows** | Chosen. It takes one scan for one row. A scan that fails, or takes 5 s, counts as rows. |
 
 None but the last was built. Its price is that NDJSON which leaves out its nulls needs the flag from its second load on, also with `--create`.
-The table is looked at once, so a load that adds to an empty table does not see a row that someone else puts there meanwhile, and replaces it if it has that key.
+The table is looked at once, and someone may write to it afterwards. So such a row is put on the condition that its key has none, which `TestAMissingColumnErasesNothingInRowsThatAreWrittenMeanwhile` checks. The price is that such input cannot repeat a key in a later batch without the flag.
 
 Two paths would have passed the check. A load that loses the race to create its table goes on to add to it, so it now checks again.
 And sorted NDJSON was only skimmed, since the nodes parse it, but a node takes a row that lacks a nullable column. So it is now parsed by the client too, if the table has rows and a nullable column.
@@ -66,3 +66,5 @@ If the table exists with another type, `--create` stops there, as it does at `00
 
 91 variants of a CSV and an NDJSON file, as people and spreadsheets save them, were added to a table and replaced one, with this change and with release 0.5.
 The only differences were the intended ones: a missing column is refused in both modes, and a missing last line end with `--replace`.
+
+**A model-run tester** gave `--create` 21 files with values that could be merged, and none was. Short rows, misspelt headers, changes in three forms and five cut files were all refused. The tester added the condition on rows that leave out a column.

@@ -30,3 +30,5 @@ The catalog loses up to 4.6 kB. What format 5 did with its lists stays in `meta/
 The fault suite's plain HTTP clients send the header too. Without it they got 428 after a recovery, which failed the check that an admin's change applies once.
 
 **Tests.** `recovery.TestAfterARecoveryOnlyAConditionalOrALaterChangeRuns`, `recovery.TestTheRuleForRetriesHoldsWhateverVersionTheRecoveryFound`, `recovery.TestNoRetryRepeatsAChangeThatTheFounderLaggedFarBehind` at lags of 0, 256 and 1,000, and `whole.TestNoRetryTakesALaterKeyAfterTheMetaGroupsRecovery`.
+
+**A model-run tester** retried a rotation, a deletion, a snapshot and a schedule on real nodes, with an old date, none, a Unix time, and `If-Match` of `*` or a wrong tag. All were refused. In one recovery under load, 150 transactions over three ranges were sent again, and each had then applied exactly once. The retry of one that the plan lists as torn was not seen to repeat a part, but nothing here rules that out.

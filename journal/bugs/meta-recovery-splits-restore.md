@@ -25,3 +25,5 @@ The model of forked logs failed at once: that log had begun a load and dropped a
 
 **Tests.** `recovery.TestARestoreThatOnlyReplicasShowHasAllOfItsTablesOrNone`, `recovery.TestAFinishedLoadLacksTheColumnsThatWereDroppedMeanwhile`, `whole.TestALoadThatFinishedUnseenGetsItsNameOnTheOperatorsWord` and `e2e.TestNoRecoveryOfTheMetaGroupGoesOnWithoutAWordOnEachLoad`.
 The two exhaustive models now have an operator who answers truly, and the exception that they made for idle tables is gone.
+
+**A model-run tester** lost two of three real nodes with one replacement finished and one under way. The recovery was refused without an answer, and with half of one, a misspelt one or a contradiction. It then kept the replaced rows. The survivor had none of the finished load's rows, so that table came back empty.

@@ -22,3 +22,5 @@ An old asker would take an empty answer for a node that has nothing, so it gets 
 **A message.** When `ranges recover --secret-file` reached a node of 0.4, it said only that there was nothing at `/v1/recovery`. The client names that node, and says to upgrade it.
 
 **The tests** are `whole.TestARecoveryWaitsUntilEveryRunningNodeHasTheSameRelease`, `recovery.TestAMergeServesOnlyWhatAReplicaThatHasComeFarEnoughDoesNotDoubt` and `client.TestANodeThatIsTooOldToRecoverTheMetaGroupIsNamed`.
+
+**A model-run tester** left only an export node at 0.5. The meta group's recovery was refused through either node and either command, and ran once that node was upgraded.

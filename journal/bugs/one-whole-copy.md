@@ -53,3 +53,5 @@ A container that has mounted the table's folder itself keeps the old, emptied on
 The kill test takes the place of one that killed `pull` at a removal in the table's folder, which no longer happens. It makes the same checks at five steps, and also looks at what readers see.
 
 **Cost.** Each part takes one link and one more removal, and each table six more syncs.
+
+**A model-run tester** replaced a folder that 0.5 had written 85 times, with one to three shards, and killed `pull` 255 times at random system calls. All 116,391 listings of the table's folder were one whole copy, and every folder that was completed verified. Two small working files of killed shards stayed in `lake/`.

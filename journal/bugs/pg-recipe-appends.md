@@ -15,3 +15,5 @@ A lock that admits readers comes first. Without it, of two runs at once, the sec
 The page also advised piping `pull -o -` into `psql`. It now advises `--exec`, since a short input would replace the table.
 
 **Test.** `e2e.TestThePostgresRecipeReplacesTheRowsOnItsSecondNight`, which has such an older reader, and a night that fails.
+
+**A model-run tester** only read the recipe, and did not run it.

@@ -30,3 +30,5 @@ A meta recovery ends every watch, since it may have lost the entry that showed a
 Before version 6, or while a range is down, nothing can be watched, and a replacement needs the flag.
 
 **The tests** are that model, `whole.TestNoSwapDiscardsAWriteThatRacesItInAStorm`, `txn.TestAOneRoundWriteThatMissedAWatchAsksForAVerdict` and `meta.TestASwapIsRefusedOnceItsTableHasChanged`.
+
+**A model-run tester** raced one put, update or two-table write against each of 324 replacements, while real nodes were killed and paused. Of 319 acknowledged writes, 251 were in the old table after a failed load, 68 reached the new one, and none was lost. A write during a slow pipe, or during the check of a large file, also counted.

@@ -18,3 +18,5 @@ The archive has no `localtime` and no [`right/`](leap-second-zones.md), so the l
 **Tests.** `zones.TestAZoneDependsOnNoMachinesFiles`, and `TestNothingLoadsAZoneFromTheMachine`, which forbids the call in the whole tree.
 
 **Cost.** A change to a zone's rules needs a release, after `go generate ./internal/system/zones` with the latest Go.
+
+**A model-run tester** upgraded schedules with six odd spellings that 0.5 took. One in `posixrules` stopped, and a backup that had it could not be restored at all. That name now loads as New York, to which the database's own build links it.

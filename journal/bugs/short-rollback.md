@@ -23,3 +23,5 @@ The tests are in `replica/observer_marks_test.go`.
 **A slice stalled at a wrong observer,** where whole exports fell back to a voter. After a mismatch, an export node counted its own observer among the healthy replicas, and shuffled them.
 A slice makes the same four choices at every try, and for about one piece in 64 all four were the observer. Now an observer comes first in the first round and last in later ones, on its own node too.
 That costs nothing unless there is a mismatch. `export.TestASliceOutlastsAWrongObserver` is the test.
+
+**A model-run tester** pulled slices through restarts of an export node, and all that finished were right. It did not produce a wrong observer on real nodes.
