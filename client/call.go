@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/stream"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
@@ -166,12 +167,16 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call, retry *retrie
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		defer func() { end(ctx.Err() != nil) }()
-		patience := retry.patience(n, call)
+		nearby := retry.nearbyPatience(call)
+		patience := n.patience(nearby)
 		watchdog := time.AfterFunc(call.held+patience, func() {
+			if more := n.patience(nearby) - patience; more > 0 && wait.For(ctx, more) != nil { // its connection has shown that the node is far away
+				return
+			}
 			if call.effect == pointRead || call.effect == once {
 				cancel(errSilent)
 			} else {
-				c.watch(ctx, cancel, n, call, patience)
+				c.watch(ctx, cancel, n, call, nearby)
 			}
 		})
 		defer watchdog.Stop()
@@ -226,9 +231,15 @@ func (c *Client) takeAnswer(n *node, call *call, resp *http.Response) ([]byte, *
 // cannot tell: a cancelled request returns the cause that its caller chose, and TLS gives the same errors before and after a handshake.
 func (c *Client) roundTrip(n *node, req *http.Request) (*http.Response, *failure) {
 	var sought, connected atomic.Bool
+	began := time.Now()
 	trace := &httptrace.ClientTrace{
 		GetConn: func(string) { sought.Store(true) },
-		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
+		GotConn: func(conn httptrace.GotConnInfo) {
+			connected.Store(true)
+			if !conn.Reused && !conn.WasIdle {
+				n.noteConnection(time.Since(began))
+			}
+		},
 	}
 	resp, err := c.nodes.exchange(n, req.WithContext(httptrace.WithClientTrace(req.Context(), trace)))
 	switch other, isOther := errors.AsType[*otherClusterError](err); {
@@ -246,15 +257,15 @@ func (c *Client) roundTrip(n *node, req *http.Request) (*http.Response, *failure
 	return nil, f
 }
 
-// patience returns how long an attempt waits before it is given up, or its node is watched.
-func (r *retrier) patience(n *node, call *call) time.Duration {
+// nearbyPatience returns how long an attempt at a nearby node waits before it is given up, or its node is watched.
+func (r *retrier) nearbyPatience(call *call) time.Duration {
 	switch call.effect {
 	case pointRead:
-		return n.patience(r.stretch(readPatience))
+		return r.stretch(readPatience)
 	case once:
 		return silenceLimit
 	}
-	return n.patience(r.stretch(checkAfter))
+	return r.stretch(checkAfter)
 }
 
 // uploadTime returns how long a body may take to reach a node.
@@ -265,14 +276,19 @@ func uploadTime(bytes int64) time.Duration {
 // watch cancels an attempt once its node stops answering probes. That tells a paused node
 // from a long transaction, which a time limit could not. A node that commits others meanwhile
 // is only busy, and sending all of its transactions again would make it busier.
-func (c *Client) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, call *call, interval time.Duration) {
+func (c *Client) watch(ctx context.Context, cancel context.CancelCauseFunc, n *node, call *call, nearby time.Duration) {
 	limit := time.After(silenceLimit + uploadTime(int64(len(call.body))))
 	works := c.nodes.answers
 	if call.rescue {
 		works = c.nodes.runs
 	}
 	for {
-		if before := n.committed.Load(); !works(n, interval) && n.committed.Load() == before {
+		before, interval := n.committed.Load(), n.patience(nearby)
+		answered := works(n, interval)
+		if more := n.patience(nearby) - interval; !answered && more > 0 { // the first connection has only just been made
+			answered = works(n, more)
+		}
+		if !answered && n.committed.Load() == before {
 			break
 		}
 		select {

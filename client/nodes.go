@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -27,6 +28,8 @@ const (
 	shunFor       = time.Minute
 	// A node that answers that it cannot serve may only lack a heartbeat, and until it is probed again the others pass its calls on.
 	runningProbeGap = 250 * time.Millisecond
+	// A connection that takes longer than longestHandshake has met a loss or a stall, and says nothing more of the distance.
+	longestHandshake = time.Second
 )
 
 // node is one place to send requests to.
@@ -43,6 +46,7 @@ type node struct {
 	claim     atomic.Pointer[claim]
 	heard     atomic.Pointer[time.Time] // when it last answered a probe, or sent bytes of a download
 	roundTrip atomic.Int64              // of the last probe, in nanoseconds
+	handshake atomic.Int64              // the least time that a connection has taken, which stands for roundTrip until there is one
 	commits   atomic.Int32              // the commits under way that were routed to it
 	committed atomic.Int64              // how many changes it has acknowledged
 	served    atomic.Int64              // how many reads and commits it has given an outcome
@@ -83,7 +87,14 @@ func (n *node) silence() time.Duration {
 
 // patience lengthens a time limit that suits a nearby node, to allow for this node's round trip.
 func (n *node) patience(nearby time.Duration) time.Duration {
-	return nearby + 2*time.Duration(n.roundTrip.Load())
+	return nearby + 2*time.Duration(cmp.Or(n.roundTrip.Load(), n.handshake.Load()))
+}
+
+// noteConnection records how long a new connection took. That is at least half of what a probe on one takes.
+func (n *node) noteConnection(took time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.handshake.Store(min(int64(max(took, 1)), cmp.Or(n.handshake.Load(), int64(longestHandshake))))
 }
 
 // nodeSet tracks which nodes answer. A failure takes a node out of use at once, and only a probe of

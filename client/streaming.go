@@ -101,7 +101,7 @@ func (c *Client) streamOrDetour(ctx context.Context, n *node, call *call, retry 
 	end = func(bool) {}
 	resp, err := c.overStream(ctx, n, call, retry)
 	if resp == nil && err == nil && c.expectsStream(n, call) {
-		for limit := time.After(retry.patience(n, call)); resp == nil && err == nil; {
+		for limit := time.After(n.patience(retry.nearbyPatience(call))); resp == nil && err == nil; {
 			switch detour, f := c.awaitRoom(ctx, n, call, limit); {
 			case f != nil:
 				return nil, end, f
@@ -180,7 +180,8 @@ func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *ret
 		streamWaiters.Put(w)
 		return nil, nil
 	}
-	patience := retry.patience(n, call)
+	nearby := retry.nearbyPatience(call)
+	patience := n.patience(nearby)
 	w.timer.Reset(patience)
 	var withdraw <-chan time.Time
 	for committed := n.committed.Load(); ; {
@@ -214,7 +215,7 @@ func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *ret
 			var cancel context.CancelCauseFunc
 			ctx, cancel = context.WithCancelCause(ctx)
 			defer cancel(nil) // the timer is not set again
-			go c.watch(ctx, cancel, n, call, patience)
+			go c.watch(ctx, cancel, n, call, nearby)
 		case <-ctx.Done():
 			if call.frame.Kind == stream.Commit {
 				go s.send(stream.Frame{Kind: stream.Cancel, ID: id})

@@ -19,6 +19,24 @@ export, makes all pieces slow, and changing node then only adds a hop.
 
 These options were reasoned about, not built and compared. `client/download_test.go` and `client/client_test.go` hold each case.
 
+## A new client knew no round trip
+
+The intervals grow by twice the time of the node's last probe, but a new client had made none. A probe needs a connection of its own, so at 240 ms it takes 480, and the client gave its request up after 700 ms.
+In a settlement night, 189 of 400 first requests for exports were cancelled so. We inferred that they were the 94 partners at 240 ms, since 96 keys were affected.
+
+| Where the first round trip comes from | Why not, or why |
+|---|---|
+| A probe before the first call | It costs every command a round trip or two. |
+| A longer first interval | Each command would leave a paused node later, even from nearby. |
+| The kernel's figure for the socket | A dialer or a proxy hides it, and it leaves TLS out. |
+| The time that the call's own connection took | Chosen. A probe takes at most twice that, with TLS or without. |
+
+The connection may be made after an interval has begun, so an interval that runs out is first lengthened by what has been learned since. A lost packet or a paused node makes a handshake slow too.
+So the least of them counts, for at most a second, and the first probe replaces it.
+
+In `TestANewClientThatIsFarAwayWaitsForItsFirstExport`, an export takes 3 s at 120, 240 and 320 ms, with handshakes of one and two round trips. Five of those six were abandoned, and none is now.
+A nearby silent node is still left after 700 ms. At 240 ms that now takes 1.66 s, as it did once a probe had been answered. A first connection that takes over 700 ms is still given up, and the next try waits longer.
+
 ## Measured
 
 The longest wait of any request while one node fails. Local node processes on a busy shared machine, one million rows,
