@@ -2,10 +2,9 @@
 package forecast
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"sort"
+	"sync"
 )
 
 const (
@@ -38,66 +37,47 @@ func (f Forecast) with(d Download) Forecast {
 // Running reports whether the download has neither finished nor expired.
 func (d Download) Running() bool { return d.Bytes > 0 && d.Lease > 0 }
 
-// step returns the forecast at the moment when the next download finishes or
-// expires, and the time until then. That time is infinite if no download is running.
-func (f Forecast) step() (Forecast, float64) {
-	var order []int
-	for i, d := range f.Downloads {
-		if d.Running() {
-			order = append(order, i)
-		}
-	}
-	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(f.Downloads[a].Most, f.Downloads[b].Most) })
-	rates, spare, seconds := make([]float64, len(f.Downloads)), f.Capacity, math.Inf(1)
-	for n, i := range order {
-		d := f.Downloads[i]
-		rates[i] = min(d.Most, spare/float64(len(order)-n))
-		spare, seconds = spare-rates[i], min(seconds, d.Lease, d.Bytes/rates[i])
-	}
-	next := Forecast{f.Capacity, slices.Clone(f.Downloads)}
-	for _, i := range order {
-		d := &next.Downloads[i]
-		if d.Lease -= seconds; d.Bytes/rates[i] <= seconds {
-			d.Bytes = 0
-		} else {
-			d.Bytes -= rates[i] * seconds
-		}
-	}
-	return next, seconds
-}
-
-// Finishes returns the time at which each download finishes, or infinity for one whose lease runs out first.
-func (f Forecast) Finishes() []float64 {
-	times := slices.Repeat([]float64{math.Inf(1)}, len(f.Downloads))
-	for now, seconds := 0.0, 0.0; !math.IsInf(now, 1); now += seconds {
-		for i, d := range f.Downloads {
-			if d.Bytes <= 0 {
-				times[i] = min(times[i], now)
-			}
-		}
-		f, seconds = f.step()
-	}
-	return times
-}
-
 // hasRoomFor reports whether a new export would endanger no download that can finish, and would itself finish if it could do so
 // alone. An export that could not finish even alone is not refused for that, because its client may want only part of the file.
 func (f Forecast) hasRoomFor(newcomer Download) bool {
-	before, after := f.Finishes(), f.with(newcomer).Finishes()
-	for i, d := range f.Downloads {
-		if d.Running() && after[i] > max(safeLeasePart*d.Lease, noticeableDelay*before[i]) {
-			return false
-		}
-	}
-	alone := newcomer.Bytes / f.Capacity
-	return after[len(before)] <= max(safeLeasePart*newcomer.Lease, noticeableDelay*alone) || alone >= newcomer.Lease
+	after, alone := f.with(newcomer).latestFinishes(), newcomer.Bytes/f.Capacity
+	inTime := after[len(f.Downloads)] <= max(safeLeasePart*newcomer.Lease, noticeableDelay*alone)
+	return (inTime || alone >= newcomer.Lease) && f.tolerates(after)
 }
 
 // IsSafeWith reports whether a newcomer could share the cluster with the other downloads from start to end, and
 // finish with slack. Unlike [Forecast.hasRoomFor], it makes no exception for one that could not finish alone.
 func (f Forecast) IsSafeWith(newcomer Download) bool {
-	times := f.with(newcomer).Finishes()
-	return times[len(times)-1] <= safeLeasePart*newcomer.Lease && f.hasRoomFor(newcomer)
+	after := f.with(newcomer).latestFinishes()
+	return after[len(f.Downloads)] <= safeLeasePart*newcomer.Lease && f.tolerates(after)
+}
+
+// latestFinishes is [Forecast.Finishes], or else later times if even those leave every download its slack. They need no sorting.
+// Whenever a download's link does not limit it, the cluster is sending all that it can, which cannot last longer than all the bytes take.
+func (f Forecast) latestFinishes() []float64 {
+	var bytes float64
+	for _, d := range f.Downloads {
+		bytes += max(d.Bytes, 0)
+	}
+	times := make([]float64, len(f.Downloads))
+	for i, d := range f.Downloads {
+		times[i] = bytes/f.Capacity + max(d.Bytes, 0)/d.Most
+		if hasSlack := times[i] <= safeLeasePart*d.Lease; !hasSlack {
+			return f.Finishes()
+		}
+	}
+	return times
+}
+
+// tolerates reports whether each download that finished at a later time would keep its slack, or hardly notice.
+func (f Forecast) tolerates(later []float64) bool {
+	before := sync.OnceValue(f.Finishes)
+	for i, d := range f.Downloads {
+		if d.Running() && later[i] > safeLeasePart*d.Lease && later[i] > noticeableDelay*before()[i] {
+			return false
+		}
+	}
+	return true
 }
 
 // WaitFor returns how long a newcomer must wait for room. It searches among the moments at which downloads end.
@@ -105,14 +85,7 @@ func (f Forecast) WaitFor(newcomer Download) float64 {
 	if !slices.ContainsFunc(f.Downloads, Download.Running) || f.hasRoomFor(newcomer) {
 		return 0
 	}
-	var futures []Forecast
-	var times []float64
-	for now := 0.0; slices.ContainsFunc(f.Downloads, Download.Running); {
-		var seconds float64
-		f, seconds = f.step()
-		now += seconds
-		futures, times = append(futures, f), append(times, now)
-	}
 	// There is always room at the last of those moments, because the new export would then be alone.
-	return times[sort.Search(len(futures)-1, func(i int) bool { return futures[i].hasRoomFor(newcomer) })]
+	times := f.endings()
+	return times[sort.Search(len(times)-1, func(i int) bool { return f.after(times[i]).hasRoomFor(newcomer) })]
 }

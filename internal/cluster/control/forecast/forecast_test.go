@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -40,15 +41,11 @@ func TestHowLongANewcomerWaits(t *testing.T) {
 func TestEveryAdmittedDownloadFinishes(t *testing.T) {
 	const bytes, lease, partners = 100, 1200, 40
 	random, f := rand.New(rand.NewPCG(1, 0)), Forecast{Capacity: 1}
-	var waited, now float64
+	var waited float64
 	for range partners {
 		newcomer := Download{bytes * (0.5 + random.Float64()), lease, unlimited}
 		wait := f.WaitFor(newcomer)
-		for until := now + wait; now < until-1e-6; {
-			var seconds float64
-			f, seconds = f.step()
-			now += seconds
-		}
+		f = f.after(wait)
 		must.Equal(t, "the second wait", f.WaitFor(newcomer), 0)
 		f, waited = f.with(newcomer), waited+wait
 	}
@@ -59,5 +56,23 @@ func TestEveryAdmittedDownloadFinishes(t *testing.T) {
 	}
 	if waited == 0 {
 		t.Error("none had to wait")
+	}
+}
+
+func BenchmarkRush(b *testing.B) {
+	for name, lease := range map[string]float64{"all fit": 1e6, "half fit": 300} {
+		for _, requests := range []int{400, 1000} {
+			b.Run(fmt.Sprint(name, "/", requests), func(b *testing.B) {
+				for b.Loop() {
+					random, f := rand.New(rand.NewPCG(1, 0)), Forecast{Capacity: float64(requests) / 400}
+					for range requests {
+						if newcomer := (Download{0.5 + random.Float64(), lease + random.Float64(), unlimited}); f.WaitFor(newcomer) == 0 {
+							f = f.with(newcomer)
+						}
+					}
+					b.ReportMetric(float64(len(f.Downloads)), "admitted")
+				}
+			})
+		}
 	}
 }
