@@ -48,10 +48,15 @@ func applicationOf(m *meta.Machine, c meta.Claim, onWaitlist []applicant) applic
 		return a
 	}
 	a.newcomer = &applicant{id: c.Export.ID, tables: whole, lease: m.LeaseOf(c.Export)}
-	a.admitted = slices.DeleteFunc(onWaitlist, func(other applicant) bool {
-		_, created := m.Granted(other.id)
-		return created || other.id.Stem() == c.Export.ID.Stem()
-	})
+	counted := make(map[string]bool, len(onWaitlist))
+	for _, other := range onWaitlist {
+		counted[other.id.Stem()] = true
+	}
+	for i := range m.Catalog.Exports {
+		delete(counted, m.Catalog.Exports[i].ID.Stem())
+	}
+	delete(counted, c.Export.ID.Stem())
+	a.admitted = slices.DeleteFunc(onWaitlist, func(other applicant) bool { return !counted[other.id.Stem()] })
 	return a
 }
 
@@ -168,7 +173,8 @@ func (l *Leader) most(nodes []meta.Node, holds func(meta.Load) bool) bool {
 // forecast describes the exports that are being downloaded, and those that are too new for that to be known. It also reports
 // whether any of them has been waiting for the cluster for long enough that its speed can be trusted. The caller holds l.mu.
 func (l *Leader) forecast(a application) (o outlook, waiting bool) {
-	for _, e := range a.active {
+	for i := range a.active {
+		e := &a.active[i]
 		s := lookup(l.exports, e.ID).speed
 		d := forecast.Download{Bytes: float64(e.Size.Bytes - max(s.sent, e.Confirmed)), Lease: e.LeaseLeft(a.now, l.lastWalls).Seconds(), Most: math.Inf(1)}
 		if e.Parts > 0 { // a forecast counts text, in which a newcomer's size is known
@@ -192,11 +198,10 @@ func (l *Leader) forecast(a application) (o outlook, waiting bool) {
 		o.all.Capacity += s.meanRate
 	}
 	if a.newcomer != nil {
-		sizes := l.tableBytes()
 		expected := func(e applicant) forecast.Download {
 			d := forecast.Download{Lease: e.lease.Seconds(), Most: math.Inf(1)}
 			for _, table := range e.tables {
-				d.Bytes += float64(sizes[table])
+				d.Bytes += float64(l.sizes[table])
 			}
 			return d
 		}
@@ -209,11 +214,24 @@ func (l *Leader) forecast(a application) (o outlook, waiting bool) {
 	return o, waiting && o.all.Capacity > 0
 }
 
-// tableBytes returns the size of each table as NDJSON, which is the longer format. The caller holds l.mu.
-func (l *Leader) tableBytes() map[base.TableID]int64 {
-	sizes := map[base.TableID]int64{}
-	for _, r := range l.ranges {
-		sizes[r.table] += r.bytes
+// tableSizes has the size of each table as NDJSON, which is the longer format. It is the sum of the ranges' reports.
+type tableSizes map[base.TableID]int64
+
+// resize changes what a range's report says of its rows.
+func (s *tableSizes) resize(r *rangeReport, table base.TableID, bytes int64) {
+	if r.table != table || r.bytes != bytes {
+		s.add(r.table, -r.bytes)
+		s.add(table, bytes)
+		r.table, r.bytes = table, bytes
 	}
-	return sizes
+}
+
+func (s *tableSizes) add(table base.TableID, bytes int64) {
+	if *s == nil {
+		*s = tableSizes{}
+	}
+	(*s)[table] += bytes
+	if (*s)[table] == 0 {
+		delete(*s, table)
+	}
 }

@@ -19,7 +19,7 @@ var clockHost = &replica.Host{Config: replica.Config{Clock: func() time.Duration
 
 func afterDownloading(load meta.Load, stalled time.Duration) (*Leader, application) {
 	l := &Leader{Config: Config{Host: clockHost}, nodes: map[base.NodeID]*nodeReport{}, exports: map[meta.ExportID]*exportReport{}}
-	l.ranges = map[base.RangeID]*rangeReport{2: {table: 1, bytes: 10_000}}
+	l.sizes = tableSizes{1: 10_000}
 	a := application{
 		fresh: true, members: []meta.Node{{ID: 1}}, newcomer: &applicant{"new", []base.TableID{1}, 1000 * time.Second}, now: base.Time(time.Minute),
 		active: []meta.Export{{ID: "e", Size: base.Size{Bytes: 12_000}, Idle: time.Hour, Deadline: base.Time(time.Minute + 150*time.Second)}},
@@ -94,7 +94,7 @@ func TestARushTooLargeToTrustWaitsForAMeasurement(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			l, a := afterDownloading(meta.Load{}, 0)
-			l.ranges[2].bytes, a.active = c.tableBytes, nil
+			l.sizes[1], a.active = c.tableBytes, nil
 			admitted, refusal := rush(l, a, 40, c.lease)
 			if must.Equal(t, name, admitted, c.want); admitted < 40 {
 				must.Equal(t, name+": Retry-After", refusal.RetryAfter, measuringTime)
@@ -121,7 +121,7 @@ func TestANewExportWhoseLeaseIsEndingHoldsNobodyBack(t *testing.T) {
 		l, a := afterDownloading(meta.Load{}, 0)
 		a.newcomer.lease = time.Hour
 		a.active = []meta.Export{{ID: "young", Size: base.Size{Bytes: 100_000}, Created: a.now, Deadline: a.now.Add(25 * time.Millisecond)}}
-		l.ranges[2].bytes = 1e6
+		l.sizes[1] = 1e6
 		must.Equal(t, "the refusal beside an active one", l.admit(a), nil)
 		a.active, a.admitted = nil, []applicant{{"waiting", []base.TableID{1}, 200 * time.Millisecond}}
 		must.Equal(t, "the refusal beside one that waits for its instant", l.admit(a), nil)
@@ -143,7 +143,7 @@ func TestCrowdedStorageNodesRefuseOnlyWhatTheirLowestPaceMightNotFinish(t *testi
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			l, a := afterDownloading(meta.Load{Crowded: true}, 0)
-			l.ranges[2].bytes = c.tableBytes
+			l.sizes[1] = c.tableBytes
 			c.change(&a)
 			must.Equal(t, name+" is admitted", l.admit(a) == nil, c.admitted)
 		})
@@ -163,7 +163,7 @@ func TestNoExportIsRefusedForTheRateWhileAnExportNodesWorkIsTakenOver(t *testing
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			l, a := afterDownloading(meta.Load{}, 0)
-			l.ranges[2].bytes, a.newcomer.lease = 2e8, time.Minute
+			l.sizes[1], a.newcomer.lease = 2e8, time.Minute
 			a.members = append(a.members, meta.Node{ID: 2, Role: meta.ExportNode})
 			isAdmittedAfter := func(d time.Duration, exportNode func(*Leader, *application)) bool {
 				for range d / time.Second {
@@ -185,4 +185,29 @@ func TestNoExportIsRefusedForTheRateWhileAnExportNodesWorkIsTakenOver(t *testing
 			}
 		})
 	}
+}
+
+func TestATablesSizeFollowsItsRangesReports(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, _ := afterDownloading(meta.Load{}, 0)
+		l.ranges, l.sizes = map[base.RangeID]*rangeReport{}, nil
+		report := func(led ...Led) { l.record(&Heartbeat{Node: 1, Survey: &Survey{Led: led}}) }
+		report(Led{Range: 2, Table: 1, Bytes: 100}, Led{Range: 3, Table: 1, Bytes: 20}, Led{Range: 4, Table: 2, Bytes: 7})
+		time.Sleep(2 * time.Minute)
+		report(Led{Range: 2, Table: 1, Bytes: 50})
+		must.Equal(t, "the sizes", l.sizes, tableSizes{1: 70, 2: 7})
+		l.forgetSilentRanges()
+		must.Equal(t, "the sizes without the silent ranges", l.sizes, tableSizes{1: 50})
+	})
+}
+
+func TestAnExportThatIsInTheCatalogAndOnTheWaitlistCountsOnce(t *testing.T) {
+	r := newLeaderRig(t)
+	r.addTable("t", 1)
+	r.startPinning()
+	r.ask(exportOf("created", "t", ""))
+	r.inspect(func(m *meta.Machine) {
+		a := applicationOf(m, exportOf("repeated", "t", ""), []applicant{{id: "created"}, {id: "waiting"}, {id: "repeated"}})
+		must.Equal(t, "those that are admitted but not active", a.admitted, []applicant{{id: "waiting"}})
+	})
 }

@@ -101,6 +101,16 @@ func (l *Leader) reportOf(id base.RangeID) *rangeReport {
 	return l.ranges[id]
 }
 
+// forgetSilentRanges drops the reports of ranges that are gone, it seems. The caller holds l.mu.
+func (l *Leader) forgetSilentRanges() {
+	for id, r := range l.ranges {
+		if r.moving == nil && time.Since(r.heard) > time.Minute {
+			l.sizes.resize(r, r.table, 0)
+			delete(l.ranges, id)
+		}
+	}
+}
+
 // silence returns for how long this leader has listened, and not heard from a node. The caller holds l.mu.
 func (l *Leader) silence(id base.NodeID) time.Duration {
 	switch n, now := l.nodes[id], l.presence.now(); {
@@ -232,6 +242,7 @@ func (l *Leader) record(hb *Heartbeat) {
 		r := l.reportOf(led.Range)
 		r.heard, r.leader, r.caughtUp, r.behind = now, hb.Node, led.CaughtUp, led.Behind
 		r.noteLoad(led.Term, led.Load, now)
-		r.table, r.bytes, r.ready = led.Table, led.Bytes, led.Ready
+		l.sizes.resize(r, led.Table, led.Bytes)
+		r.ready = led.Ready
 	}
 }

@@ -93,6 +93,7 @@ type Leader struct {
 	nodes     map[base.NodeID]*nodeReport
 	ranges    map[base.RangeID]*rangeReport
 	exports   map[meta.ExportID]*exportReport
+	sizes     tableSizes                     // follows ranges
 	yielding  []meta.ExportID                // replaced, and never changed
 	triage    forecast.Triage[meta.ExportID] // only [Leader.chooseYielding] uses it, and without mu
 	outages   OutageList

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"hash/crc32"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -176,7 +175,7 @@ func (l *Leader) place() {
 		go l.carryOut(move, report)
 	}
 	if len(l.ranges) > 2*len(ranges) {
-		maps.DeleteFunc(l.ranges, func(_ base.RangeID, r *rangeReport) bool { return r.moving == nil && time.Since(r.heard) > time.Minute })
+		l.forgetSilentRanges()
 	}
 }
 

@@ -25,7 +25,7 @@ import (
 // leaderRig is the leader of a real meta group of one node, whose tables' ranges agree to everything.
 type leaderRig struct {
 	*Leader
-	t      *testing.T
+	t      testing.TB
 	tables *willingRanges
 }
 
@@ -33,6 +33,18 @@ type leaderRig struct {
 type willingRanges struct {
 	txn.Cluster
 	spans meta.RangeMap
+}
+
+// divide cuts table 1 into some ranges, which end at the given keys.
+func (c *willingRanges) divide(count int, key func(int) []byte) {
+	whole := base.TableSpan(1)
+	for i, start := 0, whole.Start; i < count; i++ {
+		end := base.RowKey(1, key(i))
+		if i == count-1 {
+			end = whole.End
+		}
+		c.spans, start = append(c.spans, meta.Range{Descriptor: base.Descriptor{Span: base.Span{Start: start, End: end}}}), end
+	}
 }
 
 func (c *willingRanges) Locate(key base.Key) base.Span {
@@ -53,7 +65,7 @@ func (c *willingRanges) Send(_ context.Context, _ time.Duration, commands ...ran
 	return replies
 }
 
-func newLeaderRig(t *testing.T) *leaderRig {
+func newLeaderRig(t testing.TB) *leaderRig {
 	host := machinetest.LoneHost(t, func(_ base.RangeID, state []byte, s statemachine.Store) (statemachine.Machine, error) {
 		return meta.Open(state, s)
 	})

@@ -94,14 +94,7 @@ func TestAPinOfManyLongKeysIsLoggedAndListedInPages(t *testing.T) {
 	r := newLeaderRig(t)
 	r.addTable("t", 1)
 	const count = 8400 // whose keys make more than an entry of the log can hold
-	whole := base.TableSpan(1)
-	for i, start := 0, whole.Start; i < count; i++ {
-		end := base.RowKey(1, fmt.Appendf(nil, "%05d%4090s", i, ""))
-		if i == count-1 {
-			end = whole.End
-		}
-		r.tables.spans, start = append(r.tables.spans, meta.Range{Descriptor: base.Descriptor{Span: base.Span{Start: start, End: end}}}), end
-	}
+	r.tables.divide(count, func(i int) []byte { return fmt.Appendf(nil, "%05d%4090s", i, "") })
 	r.startPinning()
 	result := r.ask(exportOf("e", "t", ""))
 	must.Equal(t, "the refusal", result.Err, nil)
@@ -115,5 +108,5 @@ func TestAPinOfManyLongKeysIsLoggedAndListedInPages(t *testing.T) {
 		}
 		all = append(all, page...)
 	}
-	must.Equal(t, "the sections tile the table", base.Tile(all, whole), true)
+	must.Equal(t, "the sections tile the table", base.Tile(all, base.TableSpan(1)), true)
 }
