@@ -77,6 +77,7 @@ type measuringPlan struct {
 }
 
 type openSection struct {
+	home            base.NodeID // zero until it is looked up
 	asked, answered bool
 	runs            []piece.Run
 }
@@ -97,7 +98,10 @@ func (p *measuringPlan) requests() (all [][]int) {
 		if p.open[i].asked {
 			continue
 		}
-		home := p.homeOf(p.done + i)
+		if p.open[i].home == 0 {
+			p.open[i].home = p.homeOf(p.done + i)
+		}
+		home := p.open[i].home
 		request, found := filling[home]
 		if !found && p.calls == measuringCalls {
 			continue
@@ -115,9 +119,14 @@ func (p *measuringPlan) requests() (all [][]int) {
 // note takes the runs of the first few sections of a request. It hands on, in order, those that no longer wait for another's.
 func (p *measuringPlan) note(asked []int, runs [][]piece.Run, take func([]piece.Run)) {
 	var bytes int64
+	home := p.open[asked[0]-p.done].home
+	if p.homeOf(asked[0]) != home { // so the others may have moved too
+		home = 0
+	}
 	for i, section := range asked {
-		if p.open[section-p.done].asked = false; i < len(runs) {
-			p.open[section-p.done] = openSection{true, true, runs[i]}
+		p.open[section-p.done] = openSection{home: home}
+		if i < len(runs) {
+			p.open[section-p.done] = openSection{asked: true, answered: true, runs: runs[i]}
 			bytes += piece.TextBytes(runs[i])
 		}
 	}

@@ -55,3 +55,26 @@ func TestAMeasurementAsksAgainForTheSectionsThatAnAnswerLeftOut(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	followPlan(t, 3*measuredAhead, 1000, func(asked int) int { return 1 + random.IntN(asked) })
 }
+
+// A home that has yet to sort its sections answers for only the first of a request.
+func TestAMeasurementLooksHomesUpAgainOnlyIfTheyMove(t *testing.T) {
+	lookups, homes := 0, 24
+	plan := measuringPlan{sections: 6400, homeOf: func(section int) base.NodeID {
+		lookups++
+		return base.NodeID(1 + section%homes)
+	}}
+	for pending := plan.requests(); len(pending) > 0; pending = append(pending[1:], plan.requests()...) {
+		asked := pending[0]
+		if plan.answered == 1000 {
+			homes--
+		}
+		if plan.answered > 1100 && slices.ContainsFunc(asked, func(section int) bool { return section%homes != asked[0]%homes }) {
+			t.Fatalf("after %d answers, a request is still for the sections of a former home", plan.answered)
+		}
+		plan.note(asked, make([][]piece.Run, 1), func([]piece.Run) {})
+	}
+	must.Equal(t, "sections handed on", plan.done, plan.sections)
+	if lookups > 3*plan.sections {
+		t.Errorf("%d sections took %d lookups", plan.sections, lookups)
+	}
+}
