@@ -78,7 +78,7 @@ func (l *Leader) supervise() {
 		}
 	}
 	if l.Book.Transport.Version() >= yieldingSince {
-		l.chooseYielding(active, l.now())
+		l.chooseYielding(active, members, l.now())
 	}
 	_ = l.logCounts(l.ctx, func() bool { return true }) // if this fails, the next round or the next leader does it
 }

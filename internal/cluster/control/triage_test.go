@@ -13,12 +13,16 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 )
 
+func newTriagingLeader() *Leader {
+	began := time.Now()
+	host := &replica.Host{Config: replica.Config{Clock: func() time.Duration { return time.Since(began) }}}
+	return &Leader{Config: Config{Host: host, Logger: slog.New(slog.DiscardHandler)}, nodes: map[base.NodeID]*nodeReport{}, exports: map[meta.ExportID]*exportReport{}}
+}
+
 // yieldingAfter returns the exports that yield once each has had some activity every second for a while. Each needs 200 bytes a second.
 // The first few have parts.
 func yieldingAfter(withParts int, activity ...meta.Activity) []meta.ExportID {
-	began := time.Now()
-	host := &replica.Host{Config: replica.Config{Clock: func() time.Duration { return time.Since(began) }}}
-	l := &Leader{Config: Config{Host: host, Logger: slog.New(slog.DiscardHandler)}, nodes: map[base.NodeID]*nodeReport{}, exports: map[meta.ExportID]*exportReport{}}
+	began, l := time.Now(), newTriagingLeader()
 	var active []meta.Export
 	for _, a := range activity {
 		active = append(active, meta.Export{ID: a.Export, Size: base.Size{Bytes: 200_000}, Idle: time.Hour, Deadline: base.Time(1000 * time.Second)})
@@ -30,7 +34,7 @@ func yieldingAfter(withParts int, activity ...meta.Activity) []meta.ExportID {
 		time.Sleep(time.Second)
 		l.record(&Heartbeat{Node: 1, Activity: activity})
 		l.overdue(active, nil)
-		l.chooseYielding(active, base.Time(time.Since(began)))
+		l.chooseYielding(active, nil, base.Time(time.Since(began)))
 	}
 	return l.yielding
 }
@@ -64,4 +68,45 @@ func TestOneOfTwoLateDownloadsIsSavedThoughTheyHavePartsOrShareAFullLink(t *test
 			})
 		}
 	})
+}
+
+// Two downloads each need 1,000 s at equal shares, and have leases of a day. Their instant's old versions reach a budget after 900 s.
+func TestOneOfTwoDownloadsYieldsIfABudgetWouldEndBoth(t *testing.T) {
+	for name, c := range map[string]struct {
+		own, node int64
+		change    func(e *meta.Export, sent int64)
+		yielding  int
+	}{
+		"their own":                          {900_000, 1 << 40, func(*meta.Export, int64) {}, 1},
+		"the node's":                         {0, 980_000, func(*meta.Export, int64) {}, 1},
+		"neither":                            {1 << 40, 1 << 40, func(*meta.Export, int64) {}, 0},
+		"the node's, but they confirm":       {0, 400_000, func(e *meta.Export, sent int64) { e.Confirmed = sent }, 0},
+		"the node's, which a snapshot fills": {0, 980_000, func(e *meta.Export, sent int64) { e.Confirmed, e.Snapshot = sent, "s" }, 1},
+		"and they have parts":                {0, 980_000, func(e *meta.Export, sent int64) { e.Confirmed, e.Snapshot, e.Parts = sent, "s", 8 }, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l, members, most := newTriagingLeader(), []meta.Node{{ID: 1}}, 0
+			active := []meta.Export{{ID: "a"}, {ID: "b"}}
+			for second := range int64(500) {
+				time.Sleep(time.Second)
+				hb := &Heartbeat{Node: 1, Survey: new(Survey), Load: meta.Load{Budget: meta.Budget{Limit: c.node}}}
+				for i := range active {
+					e := &active[i]
+					e.Size.Bytes, e.Idle, e.Deadline, e.Budget = 100_000, time.Hour, base.Time(24*time.Hour), c.own
+					c.change(e, 100*second)
+					held := second * (e.Size.Bytes - e.Confirmed) / 100
+					hb.Activity = append(hb.Activity, meta.Activity{Export: e.ID, SentBytes: 100, Stalled: time.Second})
+					hb.Survey.Held, hb.Load.Budget.History = append(hb.Survey.Held, Held{Export: e.ID, Bytes: held}), held
+					if e.Snapshot != "" {
+						hb.Load.Budget.History = 1000 * second
+					}
+				}
+				l.record(hb)
+				l.overdue(active, members)
+				l.chooseYielding(active, members, base.Time(l.elapsed()))
+				most = max(most, len(l.yielding))
+			}
+			must.Equal(t, name, most, c.yielding)
+		})
+	}
 }

@@ -18,13 +18,18 @@ type Consumer string
 // All other consumers depend on that work, so its share is as large as all of theirs together.
 const Everyone Consumer = ""
 
-// YieldingPart is the part of another's share that a consumer gets while it yields, besides whatever the others cannot use.
-const YieldingPart = 16
+// YieldingShare returns the part of another's share that each of some yielding consumers gets, besides whatever the others cannot use.
+// It is a sixteenth, unless they are so many that together they would get over a quarter of what the others do.
+func YieldingShare(yielding, others int) float64 {
+	return min(1./16, float64(max(others, 1))/4/float64(yielding))
+}
 
 const yieldingPrefix = "yielding "
 
 // Yielding returns the consumer of that part of c's work which yields to other consumers.
 func (c Consumer) Yielding() Consumer { return yieldingPrefix + c }
+
+func (c Consumer) yields() bool { return strings.HasPrefix(string(c), yieldingPrefix) }
 
 // mostOwed bounds the work that all consumers together may make up for after a late turn.
 const mostOwed = 4 * time.Millisecond
@@ -144,14 +149,26 @@ func (q *queue) grant() time.Duration {
 		weighted := w.cost
 		if consumer == Everyone {
 			weighted /= time.Duration(len(q.lines))
-		} else if strings.HasPrefix(string(consumer), yieldingPrefix) {
-			weighted *= YieldingPart
+		} else if consumer.yields() {
+			weighted = time.Duration(float64(weighted) / q.yieldingShare())
 		}
 		q.turn, l.served, l.waiters = l.served, l.served+weighted, l.waiters[1:]
 		q.credit, q.used = q.credit-w.cost, q.used+w.cost
 		close(w.granted)
 	}
 	return 0
+}
+
+func (q *queue) yieldingShare() float64 {
+	var yielding, others int
+	for consumer := range q.lines {
+		if consumer.yields() {
+			yielding++
+		} else if consumer != Everyone {
+			others++
+		}
+	}
+	return YieldingShare(yielding, others)
 }
 
 func (q *queue) next() (consumer Consumer, next *line) {

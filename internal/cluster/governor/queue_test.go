@@ -3,6 +3,7 @@ package governor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"testing"
@@ -27,8 +28,9 @@ func TestConsumersTakeFairTurns(t *testing.T) {
 		"with no credit for being late": {
 			{"a", 2, 200 * us, 0, 0.5}, {"b", 2, 200 * us, time.Second, 0.5},
 		},
-		"but for one that yields":      {{"a", 2, 100 * us, 0, 16. / 17}, {Consumer("b").Yielding(), 8, 100 * us, 0, 1. / 17}},
-		"which has all if it is alone": {{Consumer("b").Yielding(), 2, 200 * us, 0, 1}},
+		"but for one that yields":                  {{"a", 2, 100 * us, 0, 16. / 17}, {Consumer("b").Yielding(), 8, 100 * us, 0, 1. / 17}},
+		"and many that yield get a quarter in all": append(yieldingCrowds(20, 1./5/20), crowd{"a", 2, 100 * us, 0, 4. / 5}),
+		"which has all if it is alone":             {{Consumer("b").Yielding(), 2, 200 * us, 0, 1}},
 		"and shared work gets more": {
 			{Everyone, 8, 200 * us, 0, 3. / 5}, {"a", 8, 200 * us, 0, 1. / 5}, {"b", 8, 200 * us, 0, 1. / 5},
 		},
@@ -43,6 +45,13 @@ func TestConsumersTakeFairTurns(t *testing.T) {
 			})
 		})
 	}
+}
+
+func yieldingCrowds(count int, want float64) (crowds []crowd) {
+	for i := range count {
+		crowds = append(crowds, crowd{Consumer(fmt.Sprint(i)).Yielding(), 2, 10 * time.Microsecond, 0, want})
+	}
+	return crowds
 }
 
 // serve runs a queue for two seconds, and returns what each crowd was given in the second one.

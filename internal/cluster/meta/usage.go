@@ -148,6 +148,14 @@ func (b Budget) Full() bool { return b.History > b.Limit/100*fullPercent }
 // Excess returns how much history must go, if that is positive.
 func (b Budget) Excess() int64 { return b.History - b.Limit/100*mostPercent }
 
+// Fullness returns how far history has come towards an excess, which begins at 1.
+func (b Budget) Fullness() float64 {
+	if b.Limit == 0 {
+		return 0
+	}
+	return float64(b.History) / float64(b.Limit) * 100 / mostPercent
+}
+
 // AllPrepared is the whole of the work of preparing an export. Each step must show, since clients give up on one that makes no progress.
 const AllPrepared = 1_000_000
 

@@ -31,30 +31,43 @@ type Progress[ID comparable] struct {
 	ID          ID
 	Sent, Total float64 // bytes
 	Lease       float64 // seconds from now
+	Own, Shared Holding // against its own budget, and against that of the fullest node
 }
+
+// secondsLeft returns how long the export will last, given its progress some seconds ago.
+func (p Progress[ID]) secondsLeft(earlier Progress[ID], seconds float64) float64 {
+	return min(p.Lease, p.Own.secondsLeft(earlier.Own, seconds), p.Shared.secondsLeft(earlier.Shared, seconds))
+}
+
+// Share returns the part of another's share that each download gets which yields.
+type Share func(yielding, others int) float64
 
 // Triage decides which downloads yield.
 type Triage[ID comparable] struct {
 	yielding     []ID
-	began, until float64        // of the measurement or the verdict
-	sent         map[ID]float64 // when the measurement began
+	began, until float64             // of the measurement or the verdict
+	earlier      map[ID]Progress[ID] // when the measurement began
 }
 
-// Yielding returns those that yield at some time, in seconds. share is the part of another's share that each of those gets.
+// Yielding returns those that yield at some time, in seconds.
 // It should be called every second or so. The result never changes.
-func (t *Triage[ID]) Yielding(now, share float64, all []Progress[ID]) []ID {
+func (t *Triage[ID]) Yielding(now float64, share Share, all []Progress[ID]) []ID {
 	if now < t.until {
 		return t.yielding
 	}
 	var ids []ID
-	equal := Forecast{Capacity: float64(len(t.sent))} // its unit is what one share has delivered in a second
+	equal := Forecast{Capacity: float64(len(t.earlier))} // its unit is what one share has delivered in a second
 	for _, p := range all {
-		if had, known := t.sent[p.ID]; known && had < p.Sent && p.Sent < p.Total && p.Lease > 0 {
-			ids = append(ids, p.ID)
-			equal.Downloads = append(equal.Downloads, Download{(p.Total - p.Sent) * (now - t.began) / (p.Sent - had), p.Lease, math.Inf(1)})
+		earlier, known := t.earlier[p.ID]
+		if !known || earlier.Sent >= p.Sent {
+			continue
+		}
+		seconds := now - t.began
+		if d := (Download{(p.Total - p.Sent) * seconds / (p.Sent - earlier.Sent), p.secondsLeft(earlier, seconds), math.Inf(1)}); d.Running() {
+			ids, equal.Downloads = append(ids, p.ID), append(equal.Downloads, d)
 		}
 	}
-	t.yielding, t.sent = nil, map[ID]float64{}
+	t.yielding, t.earlier = nil, map[ID]Progress[ID]{}
 	if yielding, seconds := equal.triage(share); len(yielding) > 0 {
 		for _, i := range yielding {
 			t.yielding = append(t.yielding, ids[i])
@@ -64,7 +77,7 @@ func (t *Triage[ID]) Yielding(now, share float64, all []Progress[ID]) []ID {
 	}
 	for _, p := range all {
 		if p.Sent > 0 { // the wait for a first byte says nothing of its rate
-			t.sent[p.ID] = p.Sent
+			t.earlier[p.ID] = p
 		}
 	}
 	t.began, t.until = now, now+measuringSeconds
@@ -72,7 +85,7 @@ func (t *Triage[ID]) Yielding(now, share float64, all []Progress[ID]) []ID {
 }
 
 // triage returns the downloads that should yield, and for how long.
-func (f Forecast) triage(share float64) (yielding []int, seconds float64) {
+func (f Forecast) triage(share Share) (yielding []int, seconds float64) {
 	need := func(d Download) float64 { return d.Bytes / d.Lease }
 	if !slices.ContainsFunc(f.Downloads, func(d Download) bool { return need(d)*float64(len(f.Downloads)) > f.Capacity }) {
 		return nil, 0
@@ -89,12 +102,12 @@ func (f Forecast) triage(share float64) (yielding []int, seconds float64) {
 	slices.SortStableFunc(late, func(a, b int) int { return cmp.Compare(need(f.Downloads[a]), need(f.Downloads[b])) })
 	// finishes returns when the first few of the late would finish if the rest yielded, or nil unless that is in time.
 	finishes := func(saved int) []float64 {
-		next := Forecast{Capacity: f.Capacity}
+		yielding, others := len(late)-saved, len(safe)+saved
+		next := Forecast{Capacity: f.Capacity / (1 + share(yielding, others)*float64(yielding)/float64(others))}
 		for _, i := range late[:saved] {
 			next.Downloads = append(next.Downloads, f.Downloads[i])
 		}
-		endless := Download{math.Inf(1), math.MaxFloat32, math.Inf(1)}
-		next.Downloads = slices.Concat(next.Downloads, safe, slices.Repeat([]Download{endless}, int(math.Round(share*float64(len(late)-saved)))))
+		next.Downloads = append(next.Downloads, safe...)
 		times := next.Finishes()[:saved]
 		for i, finish := range times {
 			if finish > savedLeasePart*next.Downloads[i].Lease {

@@ -6,10 +6,13 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-const yieldingShare, equalShare = 1. / 16, 1
+var yieldingShare Share = governor.YieldingShare
+
+func equalShare(_, _ int) float64 { return 1 }
 
 // partner is a download, each of whose bytes takes some of the pace.
 type partner struct {
@@ -18,7 +21,12 @@ type partner struct {
 }
 
 // night runs some downloads a second at a time, and returns those that finish.
-func night(partners []partner, share float64, pace func(now float64) float64) (finished []int) {
+func night(partners []partner, share Share, pace func(now float64) float64) (finished []int) {
+	return nightWithin(partners, share, pace, func(_ float64, running []Progress[int]) []Progress[int] { return running })
+}
+
+// nightWithin is night with a budget, which sets the downloads' holdings each second, and returns those that may go on.
+func nightWithin(partners []partner, share Share, pace func(now float64) float64, budget func(now float64, running []Progress[int]) []Progress[int]) (finished []int) {
 	var triage Triage[int]
 	var running []Progress[int]
 	for i, p := range partners {
@@ -26,8 +34,9 @@ func night(partners []partner, share float64, pace func(now float64) float64) (f
 	}
 	for now := 0.0; len(running) > 0; now++ {
 		weights, sum, spare := slices.Repeat([]float64{1}, len(partners)), 0.0, pace(now)
-		for _, i := range triage.Yielding(now, share, running) {
-			weights[i] = share
+		yielding := triage.Yielding(now, share, running)
+		for _, i := range yielding {
+			weights[i] = share(len(yielding), len(running)-len(yielding))
 		}
 		for _, r := range running {
 			sum += weights[r.ID]
@@ -42,7 +51,7 @@ func night(partners []partner, share float64, pace func(now float64) float64) (f
 				finished = append(finished, r.ID)
 			}
 		}
-		running = slices.DeleteFunc(running, func(r Progress[int]) bool { return r.Sent >= r.Total || r.Lease <= 0 })
+		running = budget(now+1, slices.DeleteFunc(running, func(r Progress[int]) bool { return r.Sent >= r.Total || r.Lease <= 0 }))
 	}
 	return finished
 }
@@ -66,6 +75,17 @@ func TestAdmittedDownloadsDoNotAllExpireWhenThePaceFalls(t *testing.T) {
 			if t.Logf("at a pace of %v, %d of %d finish, and no more than %d could", pace, got, len(partners), most); 2*got < most {
 				t.Error("that is too few")
 			}
+		}
+	}
+}
+
+func TestAFewOfManyDownloadsFinishAtATenthOfThePace(t *testing.T) {
+	partners := admitted(Download{21, 1200, unlimited})
+	sixteenth := func(_, _ int) float64 { return 1. / 16 }
+	for pace, least := range map[float64]int{0.2: 8, 0.1: 3, 0.05: 1} {
+		before, got := len(night(partners, sixteenth, steady(pace))), len(night(partners, yieldingShare, steady(pace)))
+		if t.Logf("at a pace of %v, %d of %d finish, and %d if each that yields has a sixteenth", pace, got, len(partners), before); got < least {
+			t.Error("that is too few")
 		}
 	}
 }
