@@ -152,6 +152,7 @@ Some entries keep words that the code and the manual no longer use.
 | [fewer-hand-offs](fewer-hand-offs.md) | Running Raft and writing sockets on the goroutine that is awake, and pausing only when busy | |
 | [cost-of-a-write](cost-of-a-write.md) | Where a row write's CPU goes, and which redesigns could save more | |
 | [fewer-packets](fewer-packets.md) | Pinging resting links less often, and five redesigns of a write that did not pay | |
+| [one-beat](one-beat.md) | Running all of the live path's stages on one beat while a node waits for cores | |
 | [calm-ranges](calm-ranges.md) | Fewer heartbeats for ranges that are nearly idle | |
 | [splitting-the-replica](splitting-the-replica.md) | Which jobs left the package that runs Raft, and the words that changed | |
 | [wake-ups](wake-ups.md) | What thread wake-ups cost a point read | **Connections for reads alone**, by [streams](live-cost.md) |

@@ -27,7 +27,8 @@ type Client struct {
 
 	transport  *transport.Transport
 	combiner   *combiner.Combiner // the transport's
-	candidates func() []string    // addresses that may lead, or know who does
+	atBeat     *combiner.Task
+	candidates func() []string // addresses that may lead, or know who does
 	local      atomic.Pointer[Leader]
 	leader     atomic.Pointer[string] // the address that last answered
 	turn       atomic.Uint32
@@ -50,6 +51,7 @@ func NewClient(t *transport.Transport, candidates func() []string) *Client {
 	if t != nil { // a client of a leader in its own process needs none
 		c.combiner = t.Combiner()
 	}
+	c.atBeat = c.combiner.AddForBeats(c.flushAll)
 	c.leader.Store(new(""))
 	return c
 }

@@ -107,3 +107,12 @@ func TestTheGapBetweenBatchesGrowsWithTheCluster(t *testing.T) {
 		must.Equal(t, fmt.Sprint("the gap with ", nodes, " nodes"), batchGap(nodes), want)
 	}
 }
+
+func TestPacedRequestsShareTheBatchOfTheNextBeat(t *testing.T) {
+	c, batches, _ := newOracleClient(t, 0)
+	c.combiner.SetPace(time.Millisecond)
+	first, second := c.AskTimestamp(), c.AskTimestamp()
+	go c.combiner.Beat(t.Context(), time.Sleep)
+	must.Equal(t, "the timestamps", []base.Timestamp{must.Get(first(t.Context())), must.Get(second(t.Context()))}, []base.Timestamp{1, 2})
+	must.Equal(t, "the batches", batches.Load(), 1)
+}

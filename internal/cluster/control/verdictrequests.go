@@ -72,8 +72,23 @@ func (shared *sharedRequest) await(ctx context.Context) (*Response, error) {
 	}
 }
 
-// flush sends the next request if it is due. The caller holds b.mu.
+// flush sends the next request when it is due, and at a beat if there is a pace. The caller holds b.mu.
 func (c *Client) flush(b *batcher) {
+	if b.next != nil && !c.atBeat.Postpone() {
+		c.flushNow(b)
+	}
+}
+
+func (c *Client) flushAll() {
+	for _, b := range [...]*batcher{&c.verdicts, &c.inquiries, &c.timestamps} {
+		b.mu.Lock()
+		c.flushNow(b)
+		b.mu.Unlock()
+	}
+}
+
+// flushNow sends the next request if it is due. The caller holds b.mu.
+func (c *Client) flushNow(b *batcher) {
 	if b.next == nil {
 		return
 	}

@@ -65,6 +65,7 @@ func NewBook(t *transport.Transport) *Book {
 	b.SetDown(nil)
 	b.SetRevoked(UnknownRevoked)
 	b.Confirmer = replica.NewConfirmer(b)
+	b.Confirmer.FollowBeats(t.Combiner())
 	return b
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +21,8 @@ type Machine struct {
 	Dial  transport.Dialer
 	Clock boottime.Clock
 	Cores governor.Machine
+	// FixedPace, unless it is zero, takes the place of the pace that waiting for the cores would set. It is for cores on which work takes no time.
+	FixedPace time.Duration
 	// Release is the last version that the installed program knows.
 	Release base.Version
 	// CacheDir holds the rendered pieces. They are sent with sendfile, so it is a real folder whatever FS is.

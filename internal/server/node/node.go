@@ -106,6 +106,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer n.transport.Close()
 	defer n.exports.Close()
+	n.startPace()
 
 	public := n.transport.Listen(cfg.Listener)
 	if cfg.TLS != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/replica/readindex"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/combiner"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -78,6 +79,9 @@ type Confirmer struct{ poller *readindex.Poller }
 
 // NewConfirmer returns a confirmer. It runs no goroutine of its own.
 func NewConfirmer(peers readindex.Peers) *Confirmer { return &Confirmer{readindex.NewPoller(peers)} }
+
+// FollowBeats is [readindex.Poller.FollowBeats].
+func (cf *Confirmer) FollowBeats(c *combiner.Combiner) { cf.poller.FollowBeats(c) }
 
 // SetMetaGroup is [readindex.Poller.SetMetaGroup].
 func (cf *Confirmer) SetMetaGroup(d base.Descriptor, gap time.Duration) {

@@ -96,6 +96,7 @@ func (s *spacing) admit(kind frameKind, gap time.Duration) time.Duration {
 // departures has the links whose frames have yet to be written.
 type departures struct {
 	task    *combiner.Task
+	atBeat  *combiner.Task // takes the ticker's place while there is a pace
 	wake    chan struct{}
 	ticking atomic.Bool
 	first   atomic.Int64 // the earliest time in the list; set under mu
@@ -114,6 +115,12 @@ func (t *Transport) startDepartures() {
 	d.first.Store(int64(never))
 	d.wake = make(chan struct{}, 1)
 	d.task = t.combiner.Add(t.writeDue, func() { wait.Signal(d.wake) })
+	d.atBeat = t.combiner.AddForBeats(func() {
+		t.writeDue()
+		if !d.isEmpty() {
+			d.lookLater()
+		}
+	})
 	t.workers.Go(t.watchDepartures)
 }
 
@@ -129,7 +136,14 @@ func (d *departures) add(l *link, at, now time.Duration) {
 	d.mu.Unlock()
 	if at <= now {
 		d.task.Ask()
-	} else if !d.ticking.Load() {
+	} else {
+		d.lookLater()
+	}
+}
+
+// lookLater has somebody come for the links whose time has yet to come.
+func (d *departures) lookLater() {
+	if !d.atBeat.Postpone() && !d.ticking.Load() {
 		wait.Signal(d.wake)
 	}
 }
@@ -182,6 +196,9 @@ func (t *Transport) watchDepartures() {
 				looks.Stop()
 				d.ticking.Store(false)
 			}
+		}
+		if d.atBeat.Postpone() {
+			continue
 		}
 		needed := !d.isEmpty()
 		if t.writeDue(); !d.isEmpty() && !d.ticking.Swap(true) {

@@ -86,3 +86,33 @@ func TestSendersThatWriteForThemselvesNeverWaitForAFullSocket(t *testing.T) {
 	r.inward.stalled.Store(false)
 	eventually(t, "all has arrived, once and in order", func() bool { return inOrder.Load() == senders*each })
 }
+
+func TestPacedFramesLeaveTogetherAtABeat(t *testing.T) {
+	const frames = 100
+	for _, gap := range []time.Duration{0, 50 * time.Millisecond} {
+		a, b := start(t), start(t)
+		var arrived atomic.Int64
+		b.Handle(methodNote, func([]byte, func([]byte, error)) { arrived.Add(1) })
+		a.mustEcho(t, b.addr, "")
+		a.Combiner().SetPace(time.Millisecond)
+		a.spaceLinks(gap)
+		for range frames {
+			a.Send(b.addr, methodNote, nil)
+		}
+		if a.departures.isEmpty() {
+			t.Error("the frames did not wait for a beat")
+		}
+		go a.Combiner().Beat(t.Context(), time.Sleep)
+		eventually(t, "a beat has found the link due", func() bool { return a.departures.isEmpty() && arrived.Load() == frames })
+	}
+}
+
+// spaceLinks has the next shared frame of each link wait for about a gap.
+func (n *node) spaceLinks(gap time.Duration) {
+	n.writeGap.Store(int64(gap))
+	for _, l := range n.appendLinks(nil) {
+		l.mu.Lock()
+		l.spacing.perSecond = 1e6
+		l.mu.Unlock()
+	}
+}

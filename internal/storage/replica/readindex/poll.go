@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/combiner"
 )
 
 // Confirmation says that a replica has applied every command that was answered before it was asked.
@@ -56,6 +57,8 @@ type Replicas interface {
 // Poller polls the other nodes for this one's reads, and answers their questions.
 type Poller struct {
 	peers       Peers
+	combiner    *combiner.Combiner
+	atBeat      *combiner.Task
 	looking     atomic.Bool // a look for slow nodes is due
 	respondents sync.Map    // a *respondent for each base.NodeID
 	meta        atomic.Pointer[base.Descriptor]
@@ -70,7 +73,16 @@ func (pl *Poller) SetMetaGroup(d base.Descriptor, gap time.Duration) {
 }
 
 // NewPoller returns a poller. It runs no goroutine of its own.
-func NewPoller(peers Peers) *Poller { return &Poller{peers: peers} }
+func NewPoller(peers Peers) *Poller {
+	pl := &Poller{peers: peers}
+	pl.FollowBeats(new(combiner.Combiner)) // which never has a pace
+	return pl
+}
+
+// FollowBeats has questions leave at a combiner's beats while that has a pace. It must come before the first poll.
+func (pl *Poller) FollowBeats(c *combiner.Combiner) {
+	pl.combiner, pl.atBeat = c, c.AddForBeats(pl.sendAll)
+}
 
 // Request asks whether a majority of a range's voters are still in their leader's term.
 type Request struct {

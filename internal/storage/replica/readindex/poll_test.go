@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/system/combiner"
 )
 
 // nodes has each node's term. One that has none is silent.
@@ -111,5 +112,25 @@ func TestReadsShareTheQuestionsThatAreSpaced(t *testing.T) {
 		}
 		time.Sleep(2 * questionTime)
 		must.Equal(t, "reads and questions", []int32{confirmed.Load(), peers.questions.Load()}, []int32{reads, 2})
+	})
+}
+
+func TestPacedReadsShareOneQuestionABeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peers, confirmed := &nodes{terms: map[base.NodeID]uint64{2: 5}, self: 1}, new(atomic.Int32)
+		poller, beats := NewPoller(peers), new(combiner.Combiner)
+		poller.FollowBeats(beats)
+		beats.SetPace(3 * time.Millisecond)
+		go beats.Beat(t.Context(), time.Sleep)
+		for range 81 { // the first leaves at once, and the last after 8.8 ms
+			poller.AskQuickest(Request{Descriptor: new(votersOn(7, 1, 2)), Term: 5, Leader: 1, Self: 1, Done: func(_ Confirmation, ok bool) {
+				if ok {
+					confirmed.Add(1)
+				}
+			}})
+			time.Sleep(110 * time.Microsecond)
+		}
+		time.Sleep(2 * questionTime)
+		must.Equal(t, "reads and questions", []int32{confirmed.Load(), peers.questions.Load()}, []int32{81, 4})
 	})
 }

@@ -86,8 +86,25 @@ func (r *respondent) ask(items ...item) {
 	r.sendAndUnlock()
 }
 
-// sendAndUnlock sends a question with the items that are waiting, if there is room for it.
+// sendAndUnlock sends the items that are waiting, at once or at the next beat.
 func (r *respondent) sendAndUnlock() {
+	if len(r.waiting) > 0 && r.poller.atBeat.Postpone() {
+		r.mu.Unlock()
+		return
+	}
+	r.sendNowAndUnlock()
+}
+
+func (pl *Poller) sendAll() {
+	for _, known := range pl.respondents.Range {
+		r := known.(*respondent)
+		r.mu.Lock()
+		r.sendNowAndUnlock()
+	}
+}
+
+// sendNowAndUnlock sends a question with the items that are waiting, if there is room for it.
+func (r *respondent) sendNowAndUnlock() {
 	if len(r.waiting) == 0 || len(r.sent) == MostQuestions || !r.urgent && r.mustSpace() {
 		r.mu.Unlock()
 		return
@@ -185,8 +202,10 @@ func (pl *Poller) keepLooking() {
 func (r *respondent) look() {
 	var slow, lost []item
 	r.mu.Lock()
+	// A pace shows that cores are short, so answers vary more, and further questions cost more.
+	expected := 2 * (min(r.usual, mostUsual) + r.poller.combiner.Pace())
 	for i, q := range r.sent {
-		late := time.Since(q.left) - 2*min(r.usual, mostUsual)
+		late := time.Since(q.left) - expected
 		if late > slowSlack && !q.slow {
 			slow, q.slow = append(slow, q.items...), true
 		}
