@@ -15,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 func TestACrashKeepsEveryAcknowledgedCommand(t *testing.T) {
@@ -236,6 +237,28 @@ func TestARemovedReplicaIgnoresItsLastWrite(t *testing.T) {
 		if rep.Leads() || len(h.Log.Groups()) > 0 {
 			t.Fatal("the removed replica went on")
 		}
+	})
+}
+
+// The node used to answer a heartbeat of its own, at which Raft panics.
+func TestANodeMayLeaveInTheRoundInWhichItIsElected(t *testing.T) {
+	withRig(t, 3, 3, func(t *testing.T, r *rig) {
+		r.check(propose(r.leader("k", 1), "k 1"))
+		h, voted := r.host(2), make(chan struct{}, 1)
+		h.raft.combiner.SetPace(tick / 5)
+		go h.raft.combiner.Beat(h.ctx, func(d time.Duration) { _ = wait.For(h.ctx, d) })
+		r.lose(func(_, to base.NodeID, m *wire.Message) bool {
+			if to == 2 && m.Type == raftpb.MsgVoteResp {
+				wait.Signal(voted)
+			}
+			return false
+		})
+		time.Sleep(tick / 10)                        // so that no tick brings a round between the beats
+		go r.leader("k", 1).HandOver(t.Context(), 2) //nolint:errcheck // node 2 does not stay the leader
+		<-voted
+		time.Sleep(tick / 10)
+		h.Leave(t.Context())
+		r.reads(r.leader("k", 1, 3), "k", "1")
 	})
 }
 

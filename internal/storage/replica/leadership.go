@@ -120,7 +120,8 @@ func (h *Host) Leave(ctx context.Context) {
 // declineToLead tells the leader now what the answer to its next heartbeat would. The planner is about to
 // find this node idle, and a handover that the follower ignores keeps the range from writing for an election's time.
 func (g *group) declineToLead() {
-	if status := g.raft.BasicStatus(); !g.leading && status.Lead != raft.None {
+	// Raft itself is asked, since g.leading does not show an election that an earlier step of this round has won.
+	if status := g.raft.BasicStatus(); status.Lead != raft.None && status.Lead != status.ID {
 		g.stepper.out.Add(g.rangeID, wire.Lagging, g.stamp(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: status.ID, To: status.Lead, Term: status.Term}))
 	}
 }
