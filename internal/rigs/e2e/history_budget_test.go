@@ -56,7 +56,7 @@ func (b *budgeted) writeUntil(what string, done func() bool) {
 			b.Fatalf("gave up waiting for %s; the cluster says %+v", what, b.status())
 		}
 		pace := time.After(100 * time.Millisecond)
-		b.write(0.002 * budgetBytes / (budgetRows * budgetWidth))
+		b.replace(0.002 * budgetBytes / (budgetRows * budgetWidth))
 		<-pace
 	}
 }
@@ -65,7 +65,7 @@ func (b *budgeted) writeUntil(what string, done func() bool) {
 func (b *budgeted) fillTo(part float64, instants ...instant) {
 	b.Helper()
 	for float64(b.need(instants...)) < part*budgetBytes {
-		b.write(0.02)
+		b.replace(0.02)
 	}
 }
 
@@ -88,7 +88,7 @@ func TestANightThatNeedsFourFifthsOfTheBudgetEndsNoExport(t *testing.T) {
 	slow := b.export(client.ExportRequest{})
 	for range 4 { // other partners come and go, and leave released history and cached pieces behind
 		quick := b.export(client.ExportRequest{})
-		b.write(0.2)
+		b.replace(0.2)
 		b.wantFile(quick)
 		b.end(quick)
 	}
@@ -177,7 +177,7 @@ func TestAnExportNodeOverItsBudgetDropsObserversAndEndsNothing(t *testing.T) {
 	c.until("the observers", func() bool { return observers() == c.status().Ranges })
 
 	in := c.export(client.ExportRequest{})
-	c.write(1)
+	c.replace(1)
 	c.until("observers to go", func() bool {
 		n := c.status().Nodes[1]
 		return n.Replicas < c.status().Ranges && n.ExportDiskUsedBytes <= n.ExportDiskBytes

@@ -11,7 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
 
-// BenchmarkHistoryOnDisk reports the files of some replaced rows, against what the same rows took in the table. Run it with -benchtime 1x.
+// BenchmarkHistoryOnDisk reports the files of some rows' versions from before an add, against what the same rows took in the table. Run it with -benchtime 1x.
 func BenchmarkHistoryOnDisk(b *testing.B) {
 	for _, width := range []int{256, 1667} {
 		for _, every := range []int{1, 10} {

@@ -76,7 +76,7 @@ func TestTheDiskGuardActsInOrder(t *testing.T) {
 	var all []instant
 	for _, writes := range []float64{0.05, 1, 1, 0.05} { // the first two share theirs, so the third frees most
 		all = append(all, c.export(client.ExportRequest{}))
-		c.write(writes)
+		c.replace(writes)
 		c.settledCPU() // the guard looks ahead, and would rightly act on such a burst
 	}
 	time.Sleep(5 * time.Second) // and on the replicas' buffers, which reach the store this much later
@@ -142,7 +142,7 @@ func TestHistoryCannotFillTheDisk(t *testing.T) {
 			c.tryExport()
 		}
 		pace := time.After(250 * time.Millisecond)
-		c.write(0.025)
+		c.replace(0.025)
 		<-pace
 		exports, err := c.client.Exports(t.Context())
 		noError(c, err)

@@ -32,8 +32,10 @@ type churn struct {
 	rng     *rand.Rand
 	weights []float64 // cumulative, by rank
 	ranked  []int     // the row of each rank
-	added   []int64   // to each row's balance so far
+	added   []int64   // to each row's balance since it was last replaced, plus replacement for each time
 }
+
+const replacement = 1 << 32
 
 // instant is an export, and what had been added to each row when it was made.
 type instant struct {
@@ -71,8 +73,8 @@ func newChurn(t testing.TB, cluster *localcluster.Cluster, rows, width, ranges i
 func (c *churn) key(row int) json.RawMessage { return c.ledger.AppendKey(nil, c.ledger.ID(int64(row))) }
 
 func (c *churn) row(row int, added int64) ledger.Row {
-	r := c.ledger.Row(c.ledger.ID(int64(row)), 0)
-	r.Balance += added
+	r := c.ledger.Row(c.ledger.ID(int64(row)), uint32(added/replacement))
+	r.Balance += added % replacement
 	return r
 }
 
@@ -102,11 +104,29 @@ func (c *churn) write(perRow float64) int {
 	c.Helper()
 	count := int(perRow * float64(len(c.added)))
 	c.commit(count, 500, func(int) client.Op {
-		rank, _ := slices.BinarySearch(c.weights, c.rng.Float64()*c.weights[len(c.weights)-1])
-		c.added[c.ranked[rank]]++
-		return client.Add(churnTable, c.key(c.ranked[rank]), ledger.BalanceColumn, 1)
+		row := c.pick()
+		c.added[row]++
+		return client.Add(churnTable, c.key(row), ledger.BalanceColumn, 1)
 	})
 	return count
+}
+
+// replace is like write, but gives each row new values in all its columns. So history takes as much disk as the rows did.
+func (c *churn) replace(perRow float64) {
+	c.Helper()
+	rows := make([]int, int(perRow*float64(len(c.added))))
+	for i := range rows {
+		rows[i] = c.pick()
+		c.added[rows[i]] = (c.added[rows[i]]/replacement + 1) * replacement
+	}
+	c.commit(len(rows), 500, func(i int) client.Op { // a row that is picked twice gets its last values both times, since the order is open
+		return client.Put(churnTable, c.ledger.AppendJSON(nil, c.row(rows[i], c.added[rows[i]])))
+	})
+}
+
+func (c *churn) pick() (row int) {
+	rank, _ := slices.BinarySearch(c.weights, c.rng.Float64()*c.weights[len(c.weights)-1])
+	return c.ranked[rank]
 }
 
 func (c *churn) export(req client.ExportRequest) instant {
@@ -153,8 +173,10 @@ func (c *churn) status() client.Status {
 	return status
 }
 
-// copies is how many replicas each range has.
-func (c *churn) copies() int64 { return int64(min(3, len(c.cluster.Nodes()))) }
+// copies is how many replicas each range has, with its observer.
+func (c *churn) copies() int64 {
+	return int64(min(3, len(c.cluster.Nodes())) + min(1, len(c.cluster.ExportNodes())))
+}
 
 // until waits for at most as long as cleanup may take.
 func (c *churn) until(what string, done func() bool) {

@@ -47,7 +47,7 @@ func shuffledInstants(t testing.TB, tableBytes int, writesPerRow float64) (c *ch
 	c = newChurn(t, startCluster(t, 1), tableBytes/width, width, ranges, 0)
 	for range 40 {
 		instants = append(instants, c.export(client.ExportRequest{}))
-		c.write(writesPerRow)
+		c.replace(writesPerRow)
 	}
 	c.untilKept(instants...)
 	c.rng.Shuffle(len(instants), func(i, j int) { instants[i], instants[j] = instants[j], instants[i] })

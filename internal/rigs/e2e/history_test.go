@@ -138,7 +138,7 @@ func testFilesGo(_ *testing.T, c *churn) {
 	var instants []instant
 	for c.historyFileBytes() < 6<<20 { // the store holds its first megabytes in memory
 		instants = append(instants, c.export(client.ExportRequest{}))
-		c.write(1)
+		c.replace(1)
 	}
 	c.end(instants...)
 	c.until("the files of history to go", func() bool { return c.historyFileBytes() < 1<<20 })
@@ -160,9 +160,9 @@ func TestFilesGoThoughARestartInterruptsTheCleanup(t *testing.T) {
 		noError(t, node.Restart(t.Context()))
 	}
 	first := c.export(client.ExportRequest{})
-	c.write(3)
+	c.replace(3)
 	second := c.export(client.ExportRequest{})
-	c.write(3)
+	c.replace(3)
 	c.untilKept(first, second) // a range applies a commit after it is answered, and its rows must be in the files that are measured
 	noError(t, errors.Join(node.Stop(), node.Restart(t.Context())))
 	both, history := c.storeBytes(), int64(c.historyFileBytes())
