@@ -12,7 +12,8 @@ import (
 
 // Arm tells every range of some tables of an instant that the oracle has not reached yet.
 func Arm(ctx context.Context, cluster Cluster, version base.Version, ts base.Timestamp, tables []base.TableID) error {
-	return Broadcast(ctx, cluster, tableSpans(tables), ranges.Command{Arm: ts, Cuts: true, OneShelf: true, CountsDropped: version >= 5}, nil)
+	arm := ranges.Command{Arm: ts, Cuts: true, OneShelf: true, CountsDropped: version >= 5, Undo: version >= ranges.UndoSince}
+	return Broadcast(ctx, cluster, tableSpans(tables), arm, nil)
 }
 
 // Seal completes an instant that the oracle has passed, and returns each table's sections.

@@ -78,6 +78,9 @@ func (w *world) auditInstants(r *replica) {
 		if !ok || w.meta().Catalog.Released(pin.TS, instant.Span) {
 			continue
 		}
+		if buckets, _ := r.asRange().History(); slices.ContainsFunc(buckets, func(b ranges.Bucket) bool { return b.Layer > 0 }) {
+			w.mark("an instant is read beside cold cells")
+		}
 		var got string
 		must.Do(instant.Scan(r.buffer.disk, instant.Span, func(row schema.Row) error { got += ndjson(row); return nil }))
 		pieces := instant.Pieces(r.buffer.disk, instant.Span)
@@ -132,7 +135,7 @@ type holding struct {
 	report  ranges.Report
 	live    map[base.Timestamp]bool // the pins that it still has a use for
 	applied map[key]int             // how many writes each row has had
-	kept    map[key][]oldVersion
+	kept    map[key][]oldVersion    // nil if the rows are wide, since their records are not whole versions
 }
 
 type oldVersion struct {
@@ -148,6 +151,10 @@ func (w *world) holdingOf(g *group) holding {
 	stored := w.truth.keys(statemachine.HistorySpace, statemachine.HistorySpace+"\xff")
 	for _, k := range w.keys {
 		h.applied[k] = len(w.history.writes[k.encoded])
+		if w.padding > 0 {
+			h.kept = nil
+			continue
+		}
 		for _, storeKey := range stored {
 			if h.span.Contains(k.encoded) && strings.HasSuffix(storeKey, string(k.encoded)) {
 				old := decode(w.truth.records[storeKey])
@@ -187,7 +194,7 @@ func (h holding) check(m model, sum *figures) {
 				sum.alone[seers[i][0]] += int64(len(line))
 			}
 		}
-		if !slices.Equal(h.kept[k], want) {
+		if h.kept != nil && !slices.Equal(h.kept[k], want) {
 			failf("the history of %s is %v, not %v", k, h.kept[k], want)
 		}
 	}

@@ -166,7 +166,7 @@ func (n *node) readKeys() (_ base.Timestamp, covered []key, got []ranges.Found, 
 		k := pick(n.world, n.keys...)
 		covered, keys = append(covered, k), append(keys, k.encoded)
 	}
-	rows, ts, err := txn.ReadKeys(context.Background(), n, keys, pick(n.world, 600, 1<<20))
+	rows, ts, err := txn.ReadKeys(context.Background(), n, keys, pick(n.world, 600+10*n.padding, 1<<20))
 	for _, k := range keys {
 		if row, exists := rows[k]; exists {
 			got = append(got, row)

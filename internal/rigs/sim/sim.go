@@ -44,6 +44,7 @@ type world struct {
 	mix     mix
 	stormy  bool
 	pinning bool
+	padding int // of every memo
 
 	keys       []key
 	nodes      []*node
@@ -63,9 +64,14 @@ type world struct {
 }
 
 // Run simulates one seed. It writes every committed entry to trace, if that is not nil.
-func Run(seed uint64, trace io.Writer) (result Result, err error) {
+func Run(seed uint64, trace io.Writer) (Result, error) { return runPadded(seed, 0, trace) }
+
+// RunWide is [Run] with rows so wide that history has only the cells that an add changes.
+func RunWide(seed uint64, trace io.Writer) (Result, error) { return runPadded(seed, 120, trace) }
+
+func runPadded(seed uint64, padding int, trace io.Writer) (result Result, err error) {
 	w := &world{
-		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace,
+		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, padding: padding,
 		truth: newDisk(), exportDisk: newDisk(), history: newHistory(), marks: map[string]int{},
 	}
 	defer func() {

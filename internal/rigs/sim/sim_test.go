@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -66,9 +67,15 @@ var rare = []string{
 	"split: moved", "split: refused",
 }
 
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { simulate(t, Run, rare) }
+
+func TestWideRows(t *testing.T) {
+	simulate(t, RunWide, []string{"an instant is read beside cold cells", "a split carries history", "an observer is seeded with history", "pins share history"})
+}
+
+func simulate(t *testing.T, run func(uint64, io.Writer) (Result, error), rare []string) {
 	if *seed != 0 {
-		if _, err := Run(*seed, os.Stdout); err != nil {
+		if _, err := run(*seed, os.Stdout); err != nil {
 			t.Fatal(err)
 		}
 		return
@@ -82,9 +89,9 @@ func TestSimulation(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for s := next.Add(1); s <= *seeds; s = next.Add(1) {
-				result, err := Run(s, nil)
+				result, err := run(s, nil)
 				if err != nil {
-					t.Errorf("seed %d: %v\nreplay it with: go test ./internal/rigs/sim -run TestSimulation -seed %d", s, err, s)
+					t.Errorf("seed %d: %v\nreplay it with: go test ./internal/rigs/sim -run %s -seed %d", s, err, t.Name(), s)
 				}
 				mu.Lock()
 				for what, count := range result.Marks {

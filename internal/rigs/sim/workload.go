@@ -75,7 +75,7 @@ func (w *world) startClients() {
 }
 
 func (w *world) someRow(id int) *row {
-	r := &row{id: id, memo: strings.Repeat("x", 1+w.rand.IntN(40))}
+	r := &row{id: id, memo: strings.Repeat("x", w.padding+1+w.rand.IntN(40))}
 	for i := range r.numbers {
 		switch {
 		case w.chance(0.03):

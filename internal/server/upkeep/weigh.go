@@ -33,15 +33,15 @@ func (k *Keeper) holdings(view *meta.View) *holdings {
 	return weigh(all, db.FileBytes, db.UnflushedHistoryBytes())
 }
 
-// weigh counts history by the disk that it takes. Ranges count it as NDJSON, of which one table's may take a hundredth of another's room.
+// weigh counts history by the disk that it takes. Ranges weigh it mostly as NDJSON, of which one table's may take a hundredth of another's room.
 // The files are measured for each table, since most buckets of one range are smaller than the blocks by which that is done.
-// What has yet to be flushed is shared out by its NDJSON.
+// What has yet to be flushed is shared out by its weight.
 func weigh(all []rangeHistory, fileBytes func(statemachine.Interval) int64, unflushed int64) *holdings {
 	text, disk, measured := map[base.TableID]float64{}, map[base.TableID]float64{}, map[statemachine.Interval]bool{}
 	var allText float64
 	for _, r := range all {
 		for _, b := range r.buckets {
-			text[r.table], allText = text[r.table]+float64(b.Bytes), allText+float64(b.Bytes)
+			text[r.table], allText = text[r.table]+float64(b.Weight()), allText+float64(b.Weight())
 			if in := b.Within(base.TableSpan(r.table)); !measured[in] {
 				measured[in], disk[r.table] = true, disk[r.table]+float64(fileBytes(in))
 			}
@@ -50,8 +50,8 @@ func weigh(all []rangeHistory, fileBytes func(statemachine.Interval) int64, unfl
 	var h holdings
 	for _, r := range all {
 		for i, b := range r.buckets {
-			if b.Bytes > 0 {
-				r.buckets[i].Bytes = max(1, int64(float64(b.Bytes)*(disk[r.table]/text[r.table]+float64(unflushed)/allText)))
+			if b.Weight() > 0 {
+				r.buckets[i].Bytes = max(1, int64(float64(b.Weight())*(disk[r.table]/text[r.table]+float64(unflushed)/allText)))
 			}
 		}
 		h.add(r.buckets, r.live)

@@ -29,9 +29,7 @@ func (r *Range) Audits(in statemachine.Interval) (audits []statemachine.Audit) {
 	}
 	if prefix, shelved := statemachine.BucketOf(in.Start); shelved {
 		if i := slices.IndexFunc(r.state.Buckets, func(b Bucket) bool { return b.prefix() == prefix }); i >= 0 && r.isExact(r.state.Buckets[i]) {
-			add(in, func(versions iter.Seq[[]byte]) bool {
-				return totalsOf(r.columns, versions).In[base.NDJSON].Bytes == r.state.Buckets[i].Bytes
-			})
+			add(in, func(values iter.Seq[[]byte]) bool { return r.fills(r.state.Buckets[i], values) })
 		}
 	}
 	if most, known := r.mostRecords(in); known {
@@ -39,6 +37,18 @@ func (r *Range) Audits(in statemachine.Interval) (audits []statemachine.Audit) {
 		audits[0].Bound = true
 	}
 	return audits
+}
+
+// fills reports whether some records have all the bytes of an exact bucket.
+func (r *Range) fills(b Bucket, values iter.Seq[[]byte]) bool {
+	for value := range values {
+		if kindOf(value) == plainRow {
+			b.Bytes -= r.columns.MeasureStored(decodeVersion(value).Row).In[base.NDJSON].Bytes
+		} else {
+			b.Cells -= int64(len(value))
+		}
+	}
+	return b.Bytes == b.Undone && b.Cells == 0
 }
 
 func totalsOf(table *schema.Table, versions iter.Seq[[]byte]) (sum base.Totals) {

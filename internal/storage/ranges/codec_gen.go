@@ -204,8 +204,8 @@ func (z *Bounds) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Oldest.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Oldest")
@@ -218,6 +218,9 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendString(o, string(z.Shelf))
+	o = msgp.AppendUint8(o, uint8(z.Layer))
+	o = msgp.AppendInt64(o, z.Cells)
+	o = msgp.AppendInt64(o, z.Undone)
 	return
 }
 
@@ -266,6 +269,34 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Layer")
+				return
+			}
+			z.Layer = Layer(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cells, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cells")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Undone, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Undone")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -280,7 +311,7 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bucket) Msgsize() (s int) {
-	s = 1 + z.Oldest.Msgsize() + z.Newest.Msgsize() + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Shelf))
+	s = 1 + z.Oldest.Msgsize() + z.Newest.Msgsize() + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Shelf)) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -374,8 +405,8 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -563,6 +594,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Floor")
 		return
 	}
+	o = msgp.AppendBool(o, z.Undo)
 	return
 }
 
@@ -1072,6 +1104,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Undo, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Undo")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1150,7 +1190,7 @@ func (z *Command) Msgsize() (s int) {
 			s += 1 + 6 + z.Naming.Runs[za0004].First.Msgsize() + 5 + z.Naming.Runs[za0004].Last.Msgsize()
 		}
 	}
-	s += z.Floor.Msgsize()
+	s += z.Floor.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -2074,6 +2114,34 @@ func (z *Knowledge) Msgsize() (s int) {
 	for za0002 := range z.Undecided {
 		s += z.Undecided[za0002].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Layer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Layer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Layer(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Layer) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -4299,8 +4367,8 @@ func (z *Split) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(30)
+	var zb0001Mask uint32 /* 30 bits */
 	_ = zb0001Mask
 	if z.Changes == nil {
 		zb0001Len--
@@ -4333,6 +4401,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Naming == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
+	}
+	if z.Undo == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4578,6 +4650,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 					}
 				}
 			}
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "Undo"
+			o = append(o, 0xa4, 0x55, 0x6e, 0x64, 0x6f)
+			o = msgp.AppendBool(o, z.Undo)
 		}
 	}
 	return
@@ -5006,6 +5083,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Undo":
+			z.Undo, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Undo")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5065,6 +5148,7 @@ func (z *State) Msgsize() (s int) {
 			s += 1 + 6 + z.Naming.Runs[za0011].First.Msgsize() + 5 + z.Naming.Runs[za0011].Last.Msgsize()
 		}
 	}
+	s += 5 + msgp.BoolSize
 	return
 }
 

@@ -93,12 +93,12 @@ func (r *Range) convert(bytes int64) (done Result) {
 }
 
 // convertStart makes a converted segment of the first rows of segment i, and returns their bytes before or after, whichever are more.
-// They count twice if it has erased values. No row gets a new version, since no reader can see a difference.
+// They count twice if it has erased values. No row gets a new version, since no reader can see a difference, even at a pin whose undo records need the row.
 func (r *Range) convertStart(i int, goal Segment, bytes int64) (done int64) {
 	old, rows := r.state.Segments[i], within(statemachine.RowSpace, extentOf(r.state.Segments, i, r.span().End).Span)
 	counted, eraser := r.columns.At(old.Revision), r.columns.At(goal.Erased)
 	var before, after base.Totals
-	var erased []oldRow
+	var erased []statemachine.Record
 	versions := ofNoRows
 	r.store.Scan(rows.Start, rows.End, func(key, value []byte) bool {
 		if key = key[len(statemachine.RowSpace):]; done >= bytes {
@@ -114,15 +114,15 @@ func (r *Range) convertStart(i int, goal Segment, bytes int64) (done int64) {
 		after.Add(totals)
 		if done = max(before.In[base.NDJSON].Bytes, after.In[base.NDJSON].Bytes); goal.Erased > old.Erased {
 			if v.Row = eraser.Erase(v.Row); v.Row != nil {
-				erased = append(erased, oldRow{slices.Clone(key), v})
+				erased = append(erased, statemachine.Record{Key: statemachine.RowSpace + string(key), Value: v.encode()})
 			}
 		}
 		return true
 	})
 	for _, row := range erased {
-		r.store.Set(statemachine.RowSpace+string(row.key), row.encode())
-		if l := r.locks[base.Key(row.key)]; l != nil {
-			l.current = row.Version
+		r.store.Set(row.Key, row.Value)
+		if l := r.locks[base.Key(row.Key[len(statemachine.RowSpace):])]; l != nil {
+			l.current = decodeVersion(row.Value)
 		}
 	}
 	s := &r.state.Segments[i]

@@ -242,7 +242,7 @@ func TestARecoveredRangeKnowsItsColumns(t *testing.T) {
 		all := func(base.Key) bool { return true }
 		must.Do(b.Inherit(r.AppendState(nil), all, all))
 		w := putAt(changed.At(1), 1, "secret1")
-		value := Version{1, w.Row}.encode()
+		value := Version{TS: 1, Row: w.Row}.encode()
 		r.buffer.Set(statemachine.RowSpace+string(w.Key), value)
 		b.AddRow([]byte(statemachine.RowSpace+string(w.Key)), value)
 		r.Range = must.Get(Open(b.State(), r.buffer))

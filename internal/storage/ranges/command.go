@@ -56,6 +56,9 @@ type Command struct {
 	// Floor bars new writes at or below a timestamp that has been issued. It is answered once every attempt that was prepared before it is over.
 	Floor base.Timestamp `msg:",omitempty" since:"6"`
 
+	// Undo goes with Arm: see [State].
+	Undo bool `msg:",omitempty" since:"6"`
+
 	// Unhurried lets the leader hold the command back, to share a Raft round with the next. It is not logged.
 	Unhurried bool `msg:"-"`
 }

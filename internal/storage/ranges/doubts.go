@@ -100,7 +100,7 @@ func (d *doubts) suppose(r *Range, w Write, current Version, ts base.Timestamp) 
 	}
 	u.set += w.setBytes()
 	row, _ := r.evaluate(new(w.unconditional()), u.latest()) // an add that fails gives no version
-	u.add(Version{ts, row})
+	u.add(Version{TS: ts, Row: row})
 	return u
 }
 

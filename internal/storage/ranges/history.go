@@ -43,7 +43,7 @@ const fewPins = 8
 
 // shelfFor places a new bucket. Only a log of those formats still puts one on a shelf of the range's own.
 func (s *State) shelfFor(b Bucket) Shelf {
-	if s.OneShelf || len(s.Pins) <= fewPins || b.Oldest == s.Pins[0].TS {
+	if s.OneShelf || b.Layer > 0 || len(s.Pins) <= fewPins || b.Oldest == s.Pins[0].TS {
 		return commonShelf
 	}
 	return s.ownShelf(b.Newest)
@@ -65,11 +65,19 @@ type Bucket struct {
 	// the sum: every pin in the bucket has both halves in one section, so they go together.
 	Bytes int64
 	Shelf Shelf
+
+	Layer Layer `msg:",omitempty" since:"6"`
+	// Cells is the length of the records that have only some cells of a row, and Undone is the part of Bytes that those stand for.
+	Cells  int64 `msg:",omitempty" since:"6"`
+	Undone int64 `msg:",omitempty" since:"6"`
 }
+
+// Weight is in rough proportion to the disk that the bucket takes, among those of one table.
+func (b Bucket) Weight() int64 { return b.Bytes - b.Undone + b.Cells }
 
 func (b Bucket) prefix() string {
 	key := append(append(make([]byte, 0, 32), statemachine.HistorySpace...), b.Shelf...)
-	return string(appendTimestamp(appendTimestamp(key, b.Newest), b.Oldest))
+	return string(appendTimestamp(appendTimestamp(key, b.Newest), base.Timestamp(b.Layer)<<spareShift|b.Oldest))
 }
 
 // Within returns the part of the store that has the bucket's versions of some keys.
@@ -90,7 +98,7 @@ func VersionsIn(in statemachine.Interval) (Versions, bool) {
 		prefix = statemachine.RowSpace
 	case shelved && strings.HasPrefix(in.End, prefix):
 		name := []byte(prefix[len(statemachine.CommonShelf):])
-		v.Newest, v.Oldest = base.Timestamp(binary.BigEndian.Uint64(name)), base.Timestamp(binary.BigEndian.Uint64(name[8:]))
+		v.Newest, v.Oldest = base.Timestamp(binary.BigEndian.Uint64(name)), base.Timestamp(binary.BigEndian.Uint64(name[8:]))&^spareByte
 	default:
 		return v, strings.HasPrefix(in.Start, statemachine.HistorySpace)
 	}
@@ -106,9 +114,9 @@ func VersionsIn(in statemachine.Interval) (Versions, bool) {
 
 func (b Bucket) seenAt(ts base.Timestamp) bool { return b.Oldest <= ts && ts <= b.Newest }
 
-// compareBuckets gives the order of the buckets in a range's state, and on a shelf.
+// compareBuckets gives the order of the buckets in a range's state, and on a shelf of its own.
 func compareBuckets(a, b Bucket) int {
-	return cmp.Or(cmp.Compare(a.Newest, b.Newest), cmp.Compare(a.Oldest, b.Oldest))
+	return cmp.Or(cmp.Compare(a.Newest, b.Newest), cmp.Compare(a.Oldest, b.Oldest), cmp.Compare(a.Layer, b.Layer))
 }
 
 // firstPinFrom returns the index of the first pin at or above ts.
@@ -116,25 +124,39 @@ func (r *Range) firstPinFrom(ts base.Timestamp) int {
 	return sort.Search(len(r.state.Pins), func(i int) bool { return r.state.Pins[i].TS >= ts })
 }
 
-// keep copies a version that is replaced at ts to history, if any pin can see it.
-func (r *Range) keep(key base.Key, old Version, ts base.Timestamp, bytes int64) {
-	first, end := r.firstPinFrom(old.TS), r.firstPinFrom(ts)
-	seers := r.state.Pins[first:end]
-	if len(seers) == 0 {
-		return
-	}
-	bucket := Bucket{Oldest: seers[0].TS, Newest: seers[len(seers)-1].TS}
+// pinRun is the range's pins from one index up to another.
+type pinRun struct{ first, end int }
+
+// bucketOf returns the bucket of some pins, which it adds if need be.
+func (r *Range) bucketOf(seers pinRun, layer Layer) *Bucket {
+	bucket := Bucket{Oldest: r.state.Pins[seers.first].TS, Newest: r.state.Pins[seers.end-1].TS, Layer: layer}
 	i, found := slices.BinarySearchFunc(r.state.Buckets, bucket, compareBuckets)
 	if !found {
 		bucket.Shelf = r.state.shelfFor(bucket)
 		r.state.Buckets = slices.Insert(r.state.Buckets, i, bucket)
 	}
-	bytes = r.heldBytes(bucket, old.Row, bytes)
-	r.state.Buckets[i].Bytes += bytes
-	if r.bucketSums != nil {
-		r.bucketSums.add(first, end, bytes)
+	return &r.state.Buckets[i]
+}
+
+// fileVersion files the record of a replaced version. That counts as its whole row, however few cells it has.
+func (r *Range) fileVersion(key base.Key, seers pinRun, row schema.Row, bytes int64, value []byte) {
+	b := r.bucketOf(seers, 0)
+	bytes = r.heldBytes(*b, row, bytes)
+	b.Bytes += bytes
+	if kindOf(value) != plainRow {
+		b.Undone += bytes
 	}
-	r.store.Set(r.state.Buckets[i].prefix()+string(key), old.encode())
+	if r.bucketSums != nil {
+		r.bucketSums.add(seers.first, seers.end, bytes)
+	}
+	r.file(key, b, value)
+}
+
+func (r *Range) file(key base.Key, b *Bucket, value []byte) {
+	if kindOf(value) != plainRow {
+		b.Cells += int64(len(value))
+	}
+	r.store.Set(b.prefix()+string(key), value)
 }
 
 // heldBytes returns what a version counts for in a bucket, given its size by later columns.

@@ -2,6 +2,8 @@ package ranges
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -85,6 +87,16 @@ func (v *fixedView) Scan(start, end string, yield func(key, value []byte) bool) 
 	v.scanning = false
 }
 
+// writtenOnce panics if a record of history is overwritten.
+type writtenOnce struct{ holedStore }
+
+func (s writtenOnce) Set(key string, value []byte) {
+	if strings.HasPrefix(key, statemachine.HistorySpace) && s.Get(key) != nil {
+		panic(fmt.Sprintf("%q is written twice", key))
+	}
+	s.holedStore.Set(key, value)
+}
+
 // modelled is a range with a store of its own, and what it should show.
 type modelled struct {
 	*Range
@@ -100,7 +112,9 @@ func newModelled(segmentBytes int64) *modelled {
 	return m
 }
 
-func (m *modelled) open(state []byte) { m.Range = must.Get(OpenSharing(state, m.records, wideTables)) }
+func (m *modelled) open(state []byte) {
+	m.Range = must.Get(OpenSharing(state, writtenOnce{m.records}, wideTables))
+}
 
 func (m *modelled) restart() {
 	changing, settled := m.Layers()
@@ -264,10 +278,26 @@ func (m *modelled) checkAudits() error {
 	return nil
 }
 
+// checkSizes requires that an instant has at most one value of each cell in history, and few records of each row.
+func (m *modelled) checkSizes(in Instant) error {
+	records := in.Read(m.records, in.Span).collect(func(Bucket) bool { return true })
+	for _, key := range m.keysIn(in.Span) {
+		own, bytes := records.of([]byte(key)), 0
+		for _, o := range own {
+			bytes += len(decodeRecord(o.value).body)
+		}
+		// An erasure may have added nulls.
+		if len(own) > 1+int(lastLayer) || bytes > len(m.naive.at(key, in.ts).Row)+m.table.Width()-len(wideDefinition.Columns) {
+			return fmt.Errorf("%q has %d records, with %d bytes of cells", key, len(own), bytes)
+		}
+	}
+	return nil
+}
+
 func (m *modelled) check(middle base.Key) error {
 	for _, p := range m.state.Pins {
 		if in, ready := m.At(p.TS); ready {
-			if err := m.checkInstant(in, middle); err != nil {
+			if err := errors.Join(m.checkInstant(in, middle), m.checkSizes(in)); err != nil {
 				return fmt.Errorf("at %s: %w", p.TS, err)
 			}
 		}
@@ -325,6 +355,10 @@ func (l *wideLog) nextWrite(id int) Write {
 		return del(id)
 	case choice < 6:
 		return add(id, 1+l.Int64N(200))
+	case choice > 15:
+		shown := columns.Definition().Columns
+		c := shown[1+l.IntN(len(shown)-1)]
+		return Write{Key: key(id), Sets: must.Get(columns.ParseAssignments(fmt.Appendf(nil, `{%q:%s}`, c.Name, cmp.Or(l.value(c), "null")), false))}
 	case choice == 6 || l.values[id] == nil:
 		l.values[id] = cellValues{"id": fmt.Sprint(id)}
 	}
@@ -458,16 +492,21 @@ func (l *wideLog) end() error {
 }
 
 func TestEveryInstantIsRightAfterRandomLogsOfWideRows(t *testing.T) {
+	reached := map[Layer]bool{}
 	for seed := range quickOrLong[uint64](10, 150) {
 		l := &wideLog{
 			Rand: rand.New(rand.NewPCG(seed, 0)), parts: []*modelled{newModelled([]int64{1200, 1 << 20}[seed%2])}, values: map[int]cellValues{}, pending: map[uint64]Write{},
 			alters: seed%3 > 0, arm: Command{Cuts: true, OneShelf: true, CountsDropped: true},
 		}
 		for step := range 200 {
+			l.arm.Undo = seed%4 > 0 || step > 60 // some pins are held across the upgrade
 			l.step()
 			for _, m := range l.parts {
 				if seed%5 < 3 {
 					m.restart()
+				}
+				for _, b := range m.state.Buckets {
+					reached[b.Layer] = true
 				}
 			}
 			if err := l.check(); err != nil {
@@ -478,6 +517,7 @@ func TestEveryInstantIsRightAfterRandomLogsOfWideRows(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
+	must.Equal(t, "the layers that were reached", len(reached), 1+int(lastLayer))
 }
 
 // shortLogs tries every log of some length on one row. A command changes one of its cells or all, deletes it, pins it, or ends the oldest or the newest pin.
@@ -541,7 +581,7 @@ func (v cellValues) change(ts base.Timestamp, columns ...string) Write {
 
 func TestEveryInstantIsRightAfterEveryShortLog(t *testing.T) {
 	m, values := newModelled(1<<20), cellValues{"id": "1"}
-	s := shortLogs{arm: Command{Arm: 2, Cuts: true, OneShelf: true, CountsDropped: true}}
+	s := shortLogs{arm: Command{Arm: 2, Cuts: true, OneShelf: true, CountsDropped: true, Undo: true}}
 	m.write(values.change(1, "n", "a", "d"), 1)
 	m.send(s.arm)
 	m.seal(2)

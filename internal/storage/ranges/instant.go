@@ -3,7 +3,6 @@ package ranges
 import (
 	"bytes"
 	"slices"
-	"sort"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -18,6 +17,7 @@ type Instant struct {
 	Range   base.RangeID
 	Span    base.Span
 	ts      base.Timestamp
+	places  *schema.Table
 	buckets []Bucket         // all of the range's
 	later   []base.Span      // in order: those whose current rows were all written after the instant
 	unready []base.Timestamp // the pins that writes may still join
@@ -30,7 +30,7 @@ func (r *Range) At(ts base.Timestamp) (Instant, bool) {
 	if p := r.pin(ts); p == nil || !p.Ready {
 		return Instant{}, false
 	}
-	in := Instant{Range: r.state.Descriptor.ID, Span: r.span(), ts: ts, buckets: slices.Clone(r.state.Buckets), written: r.written.Clone()}
+	in := Instant{Range: r.state.Descriptor.ID, Span: r.span(), ts: ts, places: r.table, buckets: slices.Clone(r.state.Buckets), written: r.written.Clone()}
 	for _, p := range r.state.Pins {
 		if p.Ready {
 			in.ready = append(in.ready, p.TS)
@@ -65,7 +65,9 @@ type Reading struct {
 	in   Instant
 	view statemachine.Scanner
 	span base.Span
-	old  []oldRow // nil until the first scan
+	old  oldRecords // the replaced versions; nil until the first scan
+	cold oldRecords // the cold cells that those may need
+	row  []byte     // the last that was put together
 }
 
 // Read opens a span, which must lie within the instant's.
@@ -113,33 +115,42 @@ func (in Instant) unskipped(span base.Span) (parts []base.Span) {
 
 // Scan yields the rows of a part of the span in key order, each with the timestamp of its version. It may have to read any number of
 // later versions in between. It tells passed, unless that is nil, the length of each, and stops at the first error of either function.
+// A row lasts only until yield returns.
 func (r *Reading) Scan(part base.Span, passed func(bytes int) error, yield func(base.Timestamp, schema.Row) error) (err error) {
 	if r.old == nil {
-		r.old = r.history(0)
+		r.load(func(Bucket) bool { return true })
 	}
-	old := r.old[r.oldBefore(part.Start):r.oldBefore(part.End)]
+	old := r.old[r.old.before(part.Start):r.old.before(part.End)]
 	current := func(key, value []byte) bool {
-		for key = key[len(statemachine.RowSpace):]; len(old) > 0 && bytes.Compare(old[0].key, key) < 0; old = old[1:] {
-			if err = yield(old[0].TS, old[0].Row); err != nil {
-				return false
-			}
+		key = key[len(statemachine.RowSpace):]
+		for ; err == nil && len(old) > 0 && bytes.Compare(old[0].key, key) < 0; old = old[1:] {
+			err = r.restore(old[0], nil, yield)
 		}
-		if v := decodeVersion(value); v.TS <= r.in.ts {
+		v := decodeVersion(value)
+		switch {
+		case err != nil:
+		case v.TS <= r.in.ts:
 			err = yield(v.TS, v.Row)
-		} else if passed != nil {
+			return err == nil
+		case len(old) > 0 && bytes.Equal(old[0].key, key):
+			err, old = r.restore(old[0], value, yield), old[1:]
+		}
+		if err == nil && passed != nil {
 			err = passed(len(key) + len(value))
 		}
 		return err == nil
 	}
 	for _, span := range r.in.unskipped(part) {
+		skipped := old[:old.before(span.Start)]
+		err, old = r.restoreAll(skipped, yield), old[len(skipped):]
 		if rows := within(statemachine.RowSpace, span); err == nil {
 			r.view.Scan(rows.Start, rows.End, current)
 		}
+		if err != nil {
+			return err
+		}
 	}
-	for ; err == nil && len(old) > 0; old = old[1:] {
-		err = yield(old[0].TS, old[0].Row)
-	}
-	return err
+	return r.restoreAll(old, yield)
 }
 
 // LookUp yields some keys of the span, each with its row or nil. All were written between this instant and another.
@@ -147,7 +158,9 @@ func (r *Reading) LookUp(keys []base.Key, other base.Timestamp, yield func(base.
 	if other > r.in.ts {
 		other = 0
 	}
-	recent := Reading{in: r.in, view: r.view, span: r.span, old: r.history(other)}
+	// Among many pins, most buckets have versions that the other instant saw too.
+	recent := r.in.Read(r.view, r.span)
+	recent.load(func(b Bucket) bool { return b.Oldest > other })
 	for _, key := range keys {
 		if err := recent.lookUp(key, yield); err != nil {
 			return err
@@ -157,13 +170,13 @@ func (r *Reading) LookUp(keys []base.Key, other base.Timestamp, yield func(base.
 }
 
 func (r *Reading) lookUp(key base.Key, yield func(base.Key, schema.Row) error) (err error) {
-	if i := r.oldBefore(key); i < len(r.old) && string(r.old[i].key) == string(key) {
-		return yield(key, r.old[i].Row)
-	}
 	found := false
 	take := func(_ base.Timestamp, row schema.Row) error {
 		found = true
 		return yield(key, row)
+	}
+	if old := r.old.of([]byte(key)); len(old) > 0 {
+		return r.restoreAll(old, take)
 	}
 	// If the current version is from before the instant, it was current at the
 	// instant too. Any other current version says nothing about the instant.
@@ -189,45 +202,4 @@ func (r *Reading) Written(other base.Timestamp) (keys []base.Key, known bool) {
 		return nil, false
 	}
 	return r.in.written.Between(r.in.ts, other, r.span)
-}
-
-type oldRow struct {
-	key []byte
-	Version
-}
-
-func (r *Reading) oldBefore(key base.Key) int {
-	return sort.Search(len(r.old), func(i int) bool { return string(r.old[i].key) >= string(key) })
-}
-
-// history returns the replaced versions that the instant sees in the span: at most one for each key.
-// It leaves out those that a pin at or before since saw too, which among many pins is most of the buckets.
-// Collecting and sorting them needs one iterator, where a merge would need one for each bucket.
-func (r *Reading) history(since base.Timestamp) []oldRow {
-	const firstArenaBytes, arenaBytes = 4 << 10, 64 << 10
-	rows := []oldRow{}
-	arena := make([]byte, 0, firstArenaBytes)
-	for _, b := range r.in.buckets {
-		if !b.seenAt(r.in.ts) || b.Oldest <= since {
-			continue
-		}
-		r.scanBucket(b, func(key, value []byte) {
-			if need := len(key) + len(value); cap(arena) < need {
-				arena = make([]byte, 0, max(need, arenaBytes))
-			}
-			both := append(append(arena, key...), value...)
-			rows, arena = append(rows, oldRow{both[:len(key)], decodeVersion(both[len(key):])}), both[len(both):]
-		})
-	}
-	slices.SortFunc(rows, func(a, b oldRow) int { return bytes.Compare(a.key, b.key) })
-	return rows
-}
-
-func (r *Reading) scanBucket(b Bucket, yield func(key, value []byte)) {
-	prefix := b.prefix()
-	records := within(prefix, r.span)
-	r.view.Scan(records.Start, records.End, func(key, value []byte) bool {
-		yield(key[len(prefix):], value)
-		return true
-	})
 }

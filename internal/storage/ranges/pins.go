@@ -49,6 +49,7 @@ func (r *Range) arm(c *Command) Result {
 		return Result{Status: Refused}
 	}
 	r.state.LastArmed, r.state.OneShelf, r.state.CountsDropped = ts, c.OneShelf, c.CountsDropped
+	r.state.Undo = r.state.Undo || c.Undo
 	r.written.Begin(ts, base.Extent{Span: r.span(), Totals: sumOf(r.state.Segments)})
 	r.state.Pins = append(r.state.Pins, Pin{TS: ts, Segments: slices.Clone(r.state.Segments), Cuts: c.Cuts, Revision: lowestRevision(r.state.Segments)})
 	r.pinsChanged()
@@ -93,8 +94,8 @@ func (r *Range) halvePiece(p *Pin, i int) {
 	whole, span := p.Segments[i], extentOf(p.Segments, i, r.span().End).Span
 	var left base.Totals
 	var at base.Key
-	// Its error only says that the key has been found.
-	_ = Instant{ts: p.TS, buckets: r.state.Buckets}.Scan(r.store, span, func(row schema.Row) error {
+	// Its error only says that the key has been found, or that rows are missing.
+	_ = Instant{ts: p.TS, places: r.table, buckets: r.state.Buckets}.Scan(r.store, span, func(row schema.Row) error {
 		if whole.isHalvedBy(left) {
 			at = base.RowKey(span.Start.Table(), r.table.AppendKey(nil, row))
 			return errEnough

@@ -45,7 +45,7 @@ func TestARangeKeepsVersionsOnlyWhileItIsRead(t *testing.T) {
 func TestKeptVersionsAreBoundedInBytes(t *testing.T) {
 	var k recent
 	for ts := range base.Timestamp(20) {
-		k.note("k", Version{ts, make([]byte, 1<<20)}, ts+1)
+		k.note("k", Version{TS: ts, Row: make([]byte, 1<<20)}, ts+1)
 	}
 	must.Equal(t, "the versions and the horizon", []int{len(k.replaced), int(k.horizon)}, []int{7, 13})
 }

@@ -142,7 +142,7 @@ func TestNoRowIsProvedByTotalsThatLackOneOfItsColumns(t *testing.T) {
 	r.expect(OK, command)
 	proves := func(text string) bool {
 		audit := r.Audits(RowsOf(r.span()))[0]
-		return audit.Proves != nil && audit.Proves(slices.Values([][]byte{Version{20, putAt(r.columns, 1, text).Row}.encode()}))
+		return audit.Proves != nil && audit.Proves(slices.Values([][]byte{Version{TS: 20, Row: putAt(r.columns, 1, text).Row}.encode()}))
 	}
 	must.Equal(t, "the proof of a stale value", proves("stale"), false)
 	r.expect(OK, Command{Convert: 1 << 30})

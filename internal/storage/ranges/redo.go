@@ -104,25 +104,29 @@ func (w *possibleWrite) succeeded(goal *Range, atGoal statemachine.Lookup) (did,
 
 // redo stores the row that some writes lead to, and the versions that they replace, as far as those are known.
 func (t *trace) redo(key base.Key, row *doubtedRow, applied []possibleWrite) {
-	now, known := row.before, row.known
+	now, known, linkKnown := row.before, row.known, row.known
 	for _, w := range applied {
 		if !known && !w.Replace {
 			continue
 		} else if !known {
 			w.Write, known = Write{Key: key, Replace: true, Row: w.Row}, true
 		}
-		next, failure := t.r.evaluate(&w.Write, now)
+		written, failure := t.r.evaluate(&w.Write, now)
 		if failure != nil {
 			return
 		}
-		if now.Row != nil && !t.unpinned {
-			t.r.keep(key, now, w.ts, 0)
+		next := Version{TS: w.ts, Row: written}
+		linkKnown = linkKnown && !t.refiled
+		if now.Row != nil && linkKnown {
+			next.link = t.r.keep(key, now, next, 0)
 		}
-		if now = (Version{w.ts, next}); next == nil {
+		// A sound replica may have a link for pins that have since ended. That has no effect, so the row does without it.
+		now, linkKnown = next, linkKnown || !t.r.mayLink(next)
+		if written == nil {
 			now = Version{}
 		}
 	}
-	row.redone, row.historyRedone = known || len(applied) == 0, len(applied) == 0 || row.known && !t.unpinned
+	row.redone, row.historyRedone = known && linkKnown || len(applied) == 0, len(applied) == 0 || row.known && !t.refiled
 	if now.Row != nil {
 		t.r.store.Set(statemachine.RowSpace+string(key), now.encode())
 	} else if known {

@@ -15,9 +15,9 @@ import (
 type Version struct {
 	TS  base.Timestamp
 	Row schema.Row
+	// link is nil unless it is a current row on which history may depend.
+	link link
 }
-
-const timestampLen = 8
 
 // Current returns the newest version of a row. get is a [statemachine.Store]'s Get.
 func Current(get func(key string) []byte, key base.Key) Version {
@@ -25,14 +25,20 @@ func Current(get func(key string) []byte, key base.Key) Version {
 }
 
 func (v Version) encode() []byte {
-	return append(appendTimestamp(make([]byte, 0, timestampLen+len(v.Row)), v.TS), v.Row...)
+	kind := plainRow
+	if v.link != nil {
+		kind = linkedRow
+	}
+	return append(beginRecord(kind, v.TS, v.link, len(v.Row)), v.Row...)
 }
 
+// decodeVersion takes a record that has a whole row, or nil.
 func decodeVersion(value []byte) Version {
 	if value == nil {
 		return Version{}
 	}
-	return Version{base.Timestamp(binary.BigEndian.Uint64(value)), value[timestampLen:]}
+	r := decodeRecord(value)
+	return Version{r.ts, r.body, r.note}
 }
 
 func appendTimestamp(dst []byte, ts base.Timestamp) []byte {
@@ -166,16 +172,17 @@ func (r *Range) replace(key base.Key, old Version, ts base.Timestamp, row schema
 	revision := r.state.Segments[segment].Revision
 	change, oldBytes := r.measureChange(revision, old.Row, row)
 	var now Version
+	next := Version{TS: ts, Row: row}
+	if old.Row != nil {
+		next.link = r.keep(key, old, next, oldBytes)
+	}
 	if row == nil {
 		r.state.HighestDelete = max(r.state.HighestDelete, ts)
 		r.store.Delete(statemachine.RowSpace + string(key))
 	} else {
-		value := Version{ts, row}.encode()
+		value := next.encode()
 		r.store.Set(statemachine.RowSpace+string(key), value)
 		now = decodeVersion(value)
-	}
-	if old.Row != nil {
-		r.keep(key, old, ts, oldBytes)
 	}
 	r.countForPins(key, ts, func(other base.Revision) base.Totals {
 		if other == revision {

@@ -1,6 +1,7 @@
 package ranges
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -29,7 +30,8 @@ func (r *Range) split(at base.Key, s *Split) (Result, *statemachine.Child) {
 	} else {
 		right.Buckets = slices.Clone(right.Buckets)
 		for i := range right.Buckets {
-			right.Buckets[i].Bytes = 0
+			b := &right.Buckets[i]
+			b.Bytes, b.Cells, b.Undone = 0, 0, 0
 		}
 	}
 	// The left half goes on owning its shelves unless the right has a share of one.
@@ -45,11 +47,11 @@ func (r *Range) split(at base.Key, s *Split) (Result, *statemachine.Child) {
 const measuredSegments = 2
 
 // divideBuckets returns the buckets in which each half has a version. Any other would cost that half a deletion for nothing.
-// Where there is too much to measure, a bucket's bytes are shared out as the halves' current rows are.
+// Where there is too much to measure, a bucket's bytes are shared out as the halves' current rows are. Those of undone versions go with the lengths of their records.
 func (r *Range) divideBuckets(left, right *State) (lefts, rights []Bucket) {
 	type found struct {
 		left, right, unmeasured bool
-		rightBytes              int64
+		rightBytes, rightCells  int64 // of whole versions, and of the other records
 	}
 	buckets := r.state.Buckets
 	all, halves := make([]found, len(buckets)), make([]statemachine.Interval, 0, 2*len(buckets))
@@ -57,16 +59,21 @@ func (r *Range) divideBuckets(left, right *State) (lefts, rights []Bucket) {
 		halves = append(halves, b.Within(left.Descriptor.Span), b.Within(right.Descriptor.Span))
 	}
 	allowance := measuredSegments * r.state.SegmentBytes
-	statemachine.ScanEach(r.store, halves, func(i int, _, value []byte) bool {
+	statemachine.ScanEach(r.store, halves, func(i int, key, value []byte) bool {
 		f := &all[i/2]
 		if i%2 == 0 {
 			f.left = true
 			return false
 		}
-		if f.right, f.unmeasured = true, allowance <= 0; !f.unmeasured {
+		f.right, f.unmeasured = true, allowance <= 0
+		switch {
+		case f.unmeasured:
+		case kindOf(value) == plainRow:
 			row := decodeVersion(value).Row
 			bytes := r.heldBytes(buckets[i/2], row, r.columns.MeasureStored(row).In[base.NDJSON].Bytes)
 			f.rightBytes, allowance = f.rightBytes+bytes, allowance-bytes
+		default:
+			f.rightCells, allowance = f.rightCells+int64(len(value)), allowance-int64(len(key)+len(value))
 		}
 		return f.left && !f.unmeasured
 	})
@@ -75,21 +82,35 @@ func (r *Range) divideBuckets(left, right *State) (lefts, rights []Bucket) {
 	rightParts := parts * (1 + sumOf(right.Segments).In[base.NDJSON].Bytes) / (2 + sumOf(r.state.Segments).In[base.NDJSON].Bytes)
 	for i, b := range buckets {
 		f, moved := all[i], b
-		switch {
-		case f.right && !f.left:
-			f.rightBytes = b.Bytes
-		case f.unmeasured:
-			f.rightBytes = max(f.rightBytes, b.Bytes*rightParts/parts)
+		share := func(measured, total int64) int64 {
+			switch {
+			case f.right && !f.left:
+				return total
+			case f.unmeasured:
+				measured = max(measured, total*rightParts/parts)
+			}
+			return min(measured, total)
 		}
-		if moved.Bytes = min(f.rightBytes, b.Bytes); f.right {
+		moved.Cells = share(f.rightCells, b.Cells)
+		moved.Undone = scaled(b.Undone, moved.Cells, b.Cells)
+		moved.Bytes = share(f.rightBytes, b.Bytes-b.Undone) + moved.Undone
+		if f.right {
 			rights = append(rights, moved)
 		}
+		b.Bytes, b.Cells, b.Undone = b.Bytes-moved.Bytes, b.Cells-moved.Cells, b.Undone-moved.Undone
 		// After an earlier estimate, it may count bytes that are another range's.
-		if b.Bytes -= moved.Bytes; f.left || b.Bytes > 0 {
+		if f.left || b.Bytes > 0 {
 			lefts = append(lefts, b)
 		}
 	}
 	return lefts, rights
+}
+
+// scaled returns n × part / whole, without overflow. part is at most whole.
+func scaled(n, part, whole int64) int64 {
+	high, low := bits.Mul64(uint64(n), uint64(part))
+	quotient, _ := bits.Div64(high, low, uint64(max(whole, 1)))
+	return int64(quotient)
 }
 
 // part returns the state of some of the range's keys. span must begin at a segment.

@@ -54,6 +54,8 @@ type State struct {
 	Owed []Verdict `msg:",omitempty" since:"5"`
 
 	Naming *Naming `msg:",omitempty" since:"5"` // the first that it was told
+
+	Undo bool `msg:",omitempty" since:"6"` // some pin has asked for undo records: see [Range.keep]
 }
 
 // EmptyState is [EmptyStateAt] in a form that every release reads.

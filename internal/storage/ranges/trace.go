@@ -26,7 +26,7 @@ type trace struct {
 	latest     base.Timestamp // no write is above it
 	mayDelete  bool
 	veto       base.Time
-	unpinned   bool     // which changes the bucket that a version goes to
+	refiled    bool     // a pin has ended, or undo records have begun, so a write would not now be filed as it was
 	ownShelves bool     // some history may be on a shelf other than the common one
 	fixed      []string // the prefixes of the pieces that have not changed
 }
@@ -90,7 +90,7 @@ func (t *trace) Apply(term uint64, encoded []byte) bool {
 	if c.Convert = 0; c.Split != nil {
 		c.Split.DivideHistory = false
 	}
-	t.unpinned = t.unpinned || slices.ContainsFunc(c.Unpin, func(ts base.Timestamp) bool { return r.pin(ts) != nil })
+	t.refiled = t.refiled || c.Undo && !r.state.Undo && len(r.state.Pins) > 0 || slices.ContainsFunc(c.Unpin, func(ts base.Timestamp) bool { return r.pin(ts) != nil })
 	t.noteVerdicts(&c)
 	child := r.dispatch(term, &c).Child
 	t.ownShelves = t.ownShelves || !r.state.OneShelf && len(r.state.Pins) > fewPins

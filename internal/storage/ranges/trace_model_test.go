@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -58,7 +59,9 @@ type tracing struct {
 	lost         bool
 }
 
-func newTracing(segmentBytes int64) *tracing {
+func newTracing(segmentBytes int64) *tracing { return newTracingOf(definition, segmentBytes) }
+
+func newTracingOf(definition schema.Definition, segmentBytes int64) *tracing {
 	w := &tracing{whole: holedStore{records: map[string][]byte{}}}
 	w.sound = must.Get(Open(EmptyState(base.Descriptor{ID: 2, Span: base.TableSpan(1)}, definition, segmentBytes), w.whole))
 	return w
@@ -90,6 +93,7 @@ func (w *tracing) apply(c Command) *Result {
 // end returns the keys that the trace doubts, and an error if it is wrong about any other.
 func (w *tracing) end(atGoal statemachine.Lookup) (doubted []string, _ error) {
 	w.trace.End(w.sound, atGoal)
+	w.dropIdleLinks()
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(w.whole.records)), maps.Keys(w.holed.records))
 	for _, in := range w.sound.Intervals() {
 		listed, known := w.trace.Doubted(in)
@@ -107,6 +111,19 @@ func (w *tracing) end(atGoal statemachine.Lookup) (doubted []string, _ error) {
 		}
 	}
 	return doubted, nil
+}
+
+// dropIdleLinks takes from the sound replica's rows the links that the trace has done without, if no pin is old enough for those to have an effect.
+func (w *tracing) dropIdleLinks() {
+	for key, value := range w.whole.records {
+		if !strings.HasPrefix(key, statemachine.RowSpace) {
+			continue
+		}
+		v := decodeVersion(value)
+		if v.link != nil && decodeVersion(w.holed.records[key]).link == nil && w.sound.firstPinFrom(v.TS) == 0 {
+			w.whole.records[key] = Version{TS: v.TS, Row: v.Row}.encode()
+		}
+	}
 }
 
 func unknown(string) ([]byte, bool) { return nil, false }
@@ -175,6 +192,9 @@ type randomLog struct {
 	late   []Command
 	armed  base.Timestamp
 	pins   []base.Timestamp
+
+	values map[int]cellValues // of each row that was last put, if the rows are wide
+	undo   bool
 }
 
 const randomRows = 8
@@ -182,9 +202,23 @@ const randomRows = 8
 func (l *randomLog) writes() (writes []Write) {
 	for _, id := range slices.Sorted(slices.Values(l.Perm(randomRows)[:1+l.IntN(2)])) {
 		version := Current(l.whole.Get, key(id)).TS
+		if l.values != nil {
+			writes = append(writes, []Write{l.widePut(id), l.widePut(id), l.widePut(id), del(id), add(id, 1), debit(id, 300), ifVersion(version, add(id, 1))}[l.IntN(7)])
+			continue
+		}
 		writes = append(writes, []Write{put(id, l.Int64N(3)), put(id, 2), del(id), add(id, 1), debit(id, 1), ifVersion(version, put(id, 1)), ifVersion(version, Write{Key: key(id)})}[l.IntN(7)])
 	}
 	return writes
+}
+
+func (l *randomLog) widePut(id int) Write {
+	if l.values[id] == nil {
+		l.values[id] = cellValues{"id": fmt.Sprint(id)}
+		l.values[id].change(l.ts, "n", "a", "d")
+	}
+	w := l.values[id].change(l.ts, filter([]string{"a", "b", "c", "d", "e"}, func(string) bool { return l.IntN(12) == 0 })...)
+	w.Key = key(id)
+	return w
 }
 
 func (l *randomLog) send(c Command) *Result { c.Now = l.now; return l.apply(c) }
@@ -216,7 +250,7 @@ func (l *randomLog) step() {
 		l.send(Command{Key: key(l.IntN(randomRows)), Decide: &Decide{Txn: attempt(l.serial), Repeat: repeat, Failure: base.Errorf(base.ConditionFailed, "no")}})
 	case choice < 96 && l.armed == 0:
 		l.armed, l.pins = l.ts, append(l.pins, l.ts)
-		l.send(Command{Arm: l.ts, Cuts: true, OneShelf: true})
+		l.send(Command{Arm: l.ts, Cuts: true, OneShelf: true, Undo: l.undo})
 	case choice < 96:
 		l.send(Command{Seal: l.armed})
 		l.armed = 0
@@ -232,13 +266,31 @@ func (l *randomLog) step() {
 }
 
 func TestATraceIsRightAfterRandomLogs(t *testing.T) {
-	const runs = 6000
+	traceRandomLogs(t, 6000, func(l *randomLog) {
+		l.tracing = newTracing(50)
+		l.steps(40)
+	})
+}
+
+func TestATraceIsRightAfterRandomLogsOfWideRows(t *testing.T) {
+	traceRandomLogs(t, quickOrLong(1000, 12000), func(l *randomLog) {
+		l.tracing, l.values, l.undo = newTracingOf(wideDefinition, 1500), map[int]cellValues{}, l.IntN(4) > 0
+		l.steps(100)
+		l.undo = true
+	})
+}
+
+func (l *randomLog) steps(count int) {
+	for range count {
+		l.step()
+	}
+}
+
+func traceRandomLogs(t *testing.T, runs int, begin func(*randomLog)) {
 	lost := 0
 	for seed := range uint64(runs) {
-		l := &randomLog{tracing: newTracing(50), Rand: rand.New(rand.NewPCG(seed, 0))}
-		for range 40 {
-			l.step()
-		}
+		l := &randomLog{Rand: rand.New(rand.NewPCG(seed, 0))}
+		begin(l)
 		hidden := []string{rowKey(l.IntN(randomRows))}
 		for _, key := range slices.Sorted(maps.Keys(l.whole.records)) {
 			if l.IntN(8) == 0 {
@@ -246,9 +298,7 @@ func TestATraceIsRightAfterRandomLogs(t *testing.T) {
 			}
 		}
 		l.hide(hidden...)
-		for range l.IntN(80) {
-			l.step()
-		}
+		l.steps(l.IntN(80))
 		if l.lost {
 			lost++
 		} else if _, err := l.end([]statemachine.Lookup{l.whole.lookUp, unknown}[seed%2]); err != nil {

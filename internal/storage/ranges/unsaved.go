@@ -202,7 +202,7 @@ func (r *Range) likeliestRows(txns []loggedWrites, get func(string) []byte) map[
 		for _, w := range txn.writes {
 			if old := current(w.Key); old.TS < txn.ts {
 				row, _ := r.evaluate(new(w.unconditional()), old)
-				rows[w.Key] = Version{txn.ts, row}
+				rows[w.Key] = Version{TS: txn.ts, Row: row}
 			}
 		}
 	}

@@ -2,7 +2,7 @@ package ranges
 
 import "github.com/quarrytide/tidemark/internal/base"
 
-// VersionSum is a sum over the timestamps of some rows. With their totals, it tells whether some records are just those rows at just those versions.
+// VersionSum is a sum over the timestamps and links of some rows. With their totals, it tells whether some records are just those rows at just those versions.
 // It is odd, or else zero for rows of which no sum is kept. No command's effect depends on it, so replicas need not agree on which have one.
 type VersionSum uint64
 
@@ -23,6 +23,9 @@ func sumOfVersion(v Version) VersionSum {
 		return ofNoRows
 	}
 	mixed := uint64(v.TS) * 0x9e3779b97f4a7c15
+	for _, b := range v.link { // which a guess at an earlier version can get wrong, although it leads to the right row
+		mixed = (mixed ^ uint64(b)) * 0x100000001b3
+	}
 	mixed = (mixed ^ mixed>>32) * 0xbf58476d1ce4e5b9
 	return VersionSum(mixed^mixed>>29) | 1
 }
