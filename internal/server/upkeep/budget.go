@@ -97,7 +97,7 @@ func (k *Keeper) guardBudget(view *meta.View) []base.Timestamp {
 	switch budget := k.diskBudget.budget(); {
 	case budget.Excess() <= 0:
 	case k.feed != nil:
-		k.shedObserver(2*budgetEvery, func(r ranges.Report) int64 { return r.HistoryBytes })
+		k.shedObserver(2*budgetEvery, func(r ranges.Report) int64 { return r.HistoryWeight })
 	default:
 		// The files are measured again, and after the ranges. The last figure may include history that a range has dropped since.
 		h := k.holdings(view)

@@ -142,19 +142,21 @@ func (r *Range) bucketOf(seers pinRun, layer Layer) *Bucket {
 func (r *Range) fileVersion(key base.Key, seers pinRun, row schema.Row, bytes int64, value []byte) {
 	b := r.bucketOf(seers, 0)
 	bytes = r.heldBytes(*b, row, bytes)
-	b.Bytes += bytes
-	if kindOf(value) != plainRow {
-		b.Undone += bytes
-	}
 	if r.bucketSums != nil {
 		r.bucketSums.add(seers.first, seers.end, bytes)
 	}
-	r.file(key, b, value)
+	r.file(key, b, value, bytes)
 }
 
-func (r *Range) file(key base.Key, b *Bucket, value []byte) {
+// file adds a record to a bucket, in which it counts for so many bytes of NDJSON.
+func (r *Range) file(key base.Key, b *Bucket, value []byte, bytes int64) {
+	before := b.Weight()
+	b.Bytes += bytes
 	if kindOf(value) != plainRow {
-		b.Cells += int64(len(value))
+		b.Cells, b.Undone = b.Cells+int64(len(value)), b.Undone+bytes
+	}
+	if r.bucketSums != nil {
+		r.bucketSums.weight += b.Weight() - before
 	}
 	r.store.Set(b.prefix()+string(key), value)
 }

@@ -12,12 +12,14 @@ import (
 type Report struct {
 	Bytes        int64    // of the current rows, as NDJSON
 	Middle       base.Key // where to split; empty if it is too small
-	HistoryBytes int64
-	Pins         []PinReport
-	InFlight     bool // some transaction is prepared or decided here
-	Table        base.TableID
-	Revision     base.Revision
-	Unconverted  bool // see [Command.Convert]
+	HistoryBytes int64    // as NDJSON
+	// HistoryWeight is the sum of the buckets' [Bucket.Weight].
+	HistoryWeight int64
+	Pins          []PinReport
+	InFlight      bool // some transaction is prepared or decided here
+	Table         base.TableID
+	Revision      base.Revision
+	Unconverted   bool // see [Command.Convert]
 }
 
 // PinReport says how much history one pin needs.
@@ -34,14 +36,15 @@ func (r *Range) Report() Report {
 	}
 	unconverted, _ := r.unconverted()
 	return Report{
-		Bytes:        sumOf(r.state.Segments).In[base.NDJSON].Bytes,
-		Middle:       r.middle(),
-		HistoryBytes: r.bucketSums.bytes,
-		Pins:         slices.Clone(r.bucketSums.pins),
-		InFlight:     len(r.prepared)+len(r.decisions) > 0,
-		Table:        r.span().Start.Table(),
-		Revision:     r.columns.Revision(),
-		Unconverted:  unconverted >= 0,
+		Bytes:         sumOf(r.state.Segments).In[base.NDJSON].Bytes,
+		Middle:        r.middle(),
+		HistoryBytes:  r.bucketSums.bytes,
+		HistoryWeight: r.bucketSums.weight,
+		Pins:          slices.Clone(r.bucketSums.pins),
+		InFlight:      len(r.prepared)+len(r.decisions) > 0,
+		Table:         r.span().Start.Table(),
+		Revision:      r.columns.Revision(),
+		Unconverted:   unconverted >= 0,
 	}
 }
 
@@ -55,8 +58,8 @@ func (r *Range) History() (buckets []Bucket, pins []base.Timestamp) {
 
 // bucketSums sums up the buckets. Writes keep it current, since a busy range is asked for its report several times a second.
 type bucketSums struct {
-	bytes int64
-	pins  []PinReport
+	bytes, weight int64
+	pins          []PinReport
 }
 
 // add counts versions that the pins from first up to end can see.
@@ -85,6 +88,7 @@ func (r *Range) sumBuckets() *bucketSums {
 			first++
 		}
 		h.add(first, end, b.Bytes)
+		h.weight += b.Weight()
 	}
 	return h
 }

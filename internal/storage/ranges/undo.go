@@ -65,10 +65,10 @@ func (r *Range) keepCold(key base.Key, seers pinRun, old Version, row schema.Row
 	case few && bytes.Equal(hot, was):
 		return old.link
 	case few && layer < lastLayer:
-		r.file(key, r.bucketOf(seers, layer), r.cellRecord(coldCells, since, hot.Without(was), old.Row))
+		r.file(key, r.bucketOf(seers, layer), r.cellRecord(coldCells, since, hot.Without(was), old.Row), 0)
 		return newLink(since, layer, hot)
 	}
-	r.file(key, r.bucketOf(seers, layer), r.cellRecord(coldRest, since, was, old.Row))
+	r.file(key, r.bucketOf(seers, layer), r.cellRecord(coldRest, since, was, old.Row), 0)
 	return nil
 }
 

@@ -62,11 +62,12 @@ func everyKindOfRecord() *story {
 func TestACellIsFiledOnceHoweverOftenItChanges(t *testing.T) {
 	s := newStory(true)
 	pin := s.pin()
+	s.Report() // which writes then keep up to date
 	for range 100 {
 		s.change("n")
 	}
 	must.Equal(t, "the records", s.kinds(), []recordKind{linkedRow, undoCells})
-	must.Equal(t, "the bucket's weight", s.state.Buckets[0].Weight(), int64(timestampLen+2+2))
+	must.Equal(t, "its weight, as kept and as summed", []int64{s.Report().HistoryWeight, s.sumBuckets().weight}, []int64{12, 12})
 	must.Equal(t, "the bytes that are held, less the row's NDJSON", s.unheld(s.Report().Pins[0]), 0)
 
 	s.send(Command{Unpin: []base.Timestamp{pin}})

@@ -4,9 +4,14 @@ package store
 // and the encoded primary key. Structures are MessagePack, and may gain fields at their ends.
 //
 // The keys, and their values, are:
-//   - c, row key: The version's timestamp (8), the row.
-//   - h, shelf (12 or 28), newest pin (8), oldest pin (8), row key: The same, for an old version that just those pins, and the ones
-//     between, can see.
+//   - c, row key: The version's timestamp (8), the row. From version 6, a row on which undo records may depend has 0x80 in place of
+//     the timestamp's first byte, and then a note ahead of the row: its length as a uvarint, the timestamp from which the cold cells
+//     have stayed the same (8), the last layer that has some (1), and the places of the hot cells, as a bitmap from the lowest bit.
+//   - h, shelf (12 or 28), newest pin (8), oldest pin (8), row key: The timestamp (8) and the row of an old version that just those
+//     pins, and the ones between, can see. From version 6 it may be an undo record: 0x81 in place of the timestamp's first byte,
+//     a note that is a bitmap of places, and the cells at those.
+//   - The same with a layer, from 1 to 4, in place of the oldest pin's first byte: Cells that were cold until a write changed them,
+//     with the timestamp from which they were. They are like an undo record, after 0x82. After 0x83, they are all but the bitmap's.
 //   - h, the common shelf (12), newest pin (8), oldest pin (8): A mark that the bucket waits for a sweep.
 //   - i, epoch (4), row key, digest of the request: The outcome of a transaction that may be repeated, once in each of its tables.
 //     Kept for 12 to 24 minutes of the cluster's time. Format 3 kept those of undated requests for a day, and set the epoch's
