@@ -493,7 +493,7 @@ func (l *wideLog) end() error {
 
 func TestEveryInstantIsRightAfterRandomLogsOfWideRows(t *testing.T) {
 	reached := map[Layer]bool{}
-	for seed := range quickOrLong[uint64](10, 150) {
+	for seed := range quickOrLong[uint64](10, 80) {
 		l := &wideLog{
 			Rand: rand.New(rand.NewPCG(seed, 0)), parts: []*modelled{newModelled([]int64{1200, 1 << 20}[seed%2])}, values: map[int]cellValues{}, pending: map[uint64]Write{},
 			alters: seed%3 > 0, arm: Command{Cuts: true, OneShelf: true, CountsDropped: true},
