@@ -50,4 +50,4 @@ A model-run tester pulled in eleven ways at 1 MB/s, with leases of 4 and 8 s and
 - **A single Parquet file never finished.** Each renewal went back to the last whole row group, and the pieces that it fetched again counted as progress. Such a file is now renewed within its download, as a stream is, and only stored bytes count. `TestAParquetFileOutlastsExportsThatAreShorterThanARowGroup` shows it.
 - **Slices and changes gave up after three empty exports,** 17 to 33 s into a rolling restart. `TestARunOutlastsManyExportsThatBringNothing` and `client.TestRenewalsThatBringNothingComeToAnEnd` hold the limit that took its place.
 
-A part is still kept only once it is whole, so parts make no progress under a lease that is shorter than those in flight need.
+With both fixes, the run with leases of 8 s was repeated unchanged, and all 85 pulls gave the right copy. A part is still kept only once it is whole, so parts make no progress under a lease that is shorter than those in flight need.
