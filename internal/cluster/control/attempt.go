@@ -107,7 +107,8 @@ func (a *attempt) run() {
 
 // arm tells the slow tables first, out of turn. A range takes instants only in rising order, so the others stay free for earlier pins until then.
 func (a *attempt) arm() error {
-	open := &meta.OpenPin{Tables: a.tables, Lead: a.pinner.plan(a)}
+	open := &meta.OpenPin{Tables: a.tables}
+	a.inspect(func(m *meta.Machine) { open.Lead = a.pinner.plan(a, &m.Catalog) })
 	open.Between = open.Lead > 0 && a.Book.Transport.Version() >= 5
 	begun, err := a.mustApply(a.ctx, &meta.Command{OpenPin: open})
 	if a.ts, a.refused = begun.TS, begun.Err != nil; err != nil {
@@ -119,9 +120,9 @@ func (a *attempt) arm() error {
 		}, errGaveWay)
 	}
 	if len(a.slow) > 0 {
+		a.pinner.noteOpened(a)
 		a.leaveTurn()
 		began := time.Now()
-		a.pinner.expect(a, open.Lead > asideLead)
 		if err := tell(a.slow); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -14,14 +15,16 @@ import (
 
 // A range can be slow or stuck although its nodes send heartbeats, and the two look alike.
 // So pins take turns, but one that waits for such a table does that aside, while others go on.
-// Those that are aside wait for each other only where a table has shown that it answers in the end, and no longer than it has needed.
+// A cut passes every lower instant, so those that are aside get theirs in the order in which their tables are expected to answer.
+// They wait for each other only where a table has shown that it answers in the end, and no longer than leastStall.
 
 const (
 	// leastStall is how long a pin may go without an answer from any range before its tables count as slow. It outlasts an election.
 	leastStall = 1500 * time.Millisecond
-	// asideLead is how many pins may be cut while one is armed aside. Another that is aside passes that many instants at once.
-	// So a request whose instant has been passed gets longLead, which outlasts the slow pins that fit in pinTime too.
-	asideLead, longLead = 32, 256
+	// While a pin is armed aside, leadPerSecond others may be cut for each second that it is expected to need, and at least leastLead.
+	leadPerSecond, leastLead = 32, 32
+	// passedAllowance is added to that time for a request whose instant has been passed. If its table is stuck, the pin is then given up before it is passed again.
+	passedAllowance = pinTime + leastStall/2
 )
 
 // progress is the [txn.Cluster] of one broadcast. It notes when a range last did its part, and which tables have yet to.
@@ -76,20 +79,44 @@ func (p *progress) stall() (_ time.Duration, tables []base.TableID) {
 	return time.Since(p.moved), tables
 }
 
-// plan says which of an attempt's tables are slow. If any is, the attempt goes aside, with a lead.
-func (p *pinner) plan(a *attempt) (lead int) {
+// plan says which of an attempt's tables are slow. If any is, the attempt goes aside, with a lead that puts it among the others there.
+func (p *pinner) plan(a *attempt, catalog *meta.Catalog) (lead int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if a.slow = among(p.slow, a.tables); len(a.slow) == 0 {
+	a.slow = among(p.slow, a.tables)
+	if len(a.slow) == 0 {
 		return 0
 	}
-	p.aside, lead = append(p.aside, a), asideLead
+	a.arming = p.expect(a)
+	others := slices.DeleteFunc(slices.Clone(p.aside), func(other *attempt) bool { return other.arming.ts < catalog.Ceiling })
+	if len(others) == 0 {
+		lead = leadFor(time.Until(a.arming.expected))
+	}
+	for _, other := range others {
+		lead = max(lead, catalog.LeadOf(other.arming.ts)+leadFor(a.arming.expected.Sub(other.arming.expected)))
+	}
+	p.aside = append(p.aside, a)
+	return max(lead, leastLead)
+}
+
+func leadFor(d time.Duration) int { return int(d * leadPerSecond / time.Second) }
+
+// expect says when an attempt's slow tables should have answered. The caller holds p.mu.
+func (p *pinner) expect(a *attempt) arming {
+	need, known, passes := time.Duration(0), true, 0
+	for _, table := range a.slow {
+		needed, answered := p.needed[table]
+		need, known = max(need, needed), known && answered
+	}
 	for _, w := range p.waiting {
 		if covers(a.tables, w.tables) {
-			lead = max(lead, longLead*min(w.passed, 2))
+			passes = max(passes, w.passed)
 		}
 	}
-	return lead
+	if known && passes > 0 {
+		passes-- // another pin may only have been early
+	}
+	return arming{expected: time.Now().Add(need + passedAllowance*time.Duration(min(passes, 2))), known: known}
 }
 
 // holdsUp reports whether a request that needs none of some tables is waiting, in the queue or among those taken from it.
@@ -125,30 +152,20 @@ func (p *pinner) noteAnswered(a *attempt, answered bool) {
 	}
 }
 
-// arming is what the pins above it know of one that is armed aside.
+// arming is what the other pins know of one that is armed aside.
 type arming struct {
-	ts     base.Timestamp
-	due    time.Time // when its slow tables should have answered; zero if one did not the last time
-	passed bool      // a request for it has had to begin again
-	done   bool
+	ts       base.Timestamp
+	expected time.Time // when its slow tables should have answered
+	known    bool      // they did the last time
+	done     bool
 }
 
-func (s arming) isOverdue() bool { return !s.done && time.Now().After(s.due) }
+func (s arming) isOverdue() bool { return !s.done && (!s.known || time.Since(s.expected) > leastStall) }
 
-// expect records that an attempt begins to arm its slow tables.
-func (p *pinner) expect(a *attempt, passed bool) {
+func (p *pinner) noteOpened(a *attempt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	a.arming = arming{ts: a.ts, passed: passed}
-	var longest time.Duration
-	for _, table := range a.slow {
-		needed, answered := p.needed[table]
-		if !answered {
-			return
-		}
-		longest = max(longest, needed)
-	}
-	a.arming.due = time.Now().Add(longest + leastStall)
+	a.arming.ts = a.ts
 }
 
 func (p *pinner) noteArmed(a *attempt) {
@@ -158,13 +175,13 @@ func (p *pinner) noteArmed(a *attempt) {
 }
 
 // isWorthWaitingFor reports whether a pin that has waited for some time should go on waiting for a lower one.
-// The lower one may have just become stuck, so it gets only leastStall, unless it has been passed already and might never be made.
+// The lower one may have just become stuck, so it gets only leastStall. That is enough if it has not, since it was expected first.
 func (p *pinner) isWorthWaitingFor(lower base.Timestamp, waited time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return slices.ContainsFunc(p.aside, func(a *attempt) bool {
 		s := a.arming
-		return s.ts == lower && (s.done || !s.isOverdue() && (s.passed || waited < leastStall))
+		return s.ts == lower && (s.done || !s.isOverdue() && waited < leastStall)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,7 +15,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -352,18 +352,13 @@ func pinAsOneSticks(t *testing.T, needs [3]time.Duration) (took [3]time.Duration
 		}
 		r.pinner.slow = []base.TableID{1, 2, 3}
 		r.startPinning()
-		ask := func(i int) base.Code {
-			count := exportOf(meta.ExportID(fmt.Sprint(i)), fmt.Sprint("t", i), "")
-			count.Export.CountOnly = true
-			return codeOf(r.ask(count))
-		}
-		must.Equal(t, "the answer while the first table is only slow", ask(0), "")
+		must.Equal(t, "the answer while the first table is only slow", r.count(0), "")
 		var asking sync.WaitGroup
 		codes := make([]base.Code, len(needs))
 		for i := range needs {
 			asking.Go(func() {
 				began := time.Now()
-				codes[i], took[i] = ask(i), time.Since(began)
+				codes[i], took[i] = r.count(i), time.Since(began)
 			})
 			time.Sleep(2 * gatherQuiet)
 		}
@@ -377,14 +372,61 @@ func pinAsOneSticks(t *testing.T, needs [3]time.Duration) (took [3]time.Duration
 func TestATableThatSticksAfterItWasPassedHoldsUpOthersOnlyBriefly(t *testing.T) {
 	t.Parallel()
 	needs := [3]time.Duration{7 * time.Second, 3 * time.Second, 0}
-	known.Bug(t, "stuck-range-delays-others", func() error {
-		for range 50 { // the two begin again in either order
-			if took := pinAsOneSticks(t, needs)[1]; took > needs[1]+2*leastStall+time.Second { // one wait until it is passed, and one for the stuck table
-				return known.Broken("a table that needs %v was pinned after %v", needs[1], took)
-			}
+	for range 50 { // the two begin again in either order
+		if took := pinAsOneSticks(t, needs)[1]; took > needs[1]+2*leastStall+time.Second { // one wait until it is passed, and one for the stuck table
+			t.Fatalf("a table that needs %v was pinned after %v", needs[1], took)
 		}
-		return nil
-	})
+	}
+}
+
+func TestOneOfManySlowTablesThatSticksHoldsUpNoOtherForLong(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		synctest.Test(t, func(t *testing.T) {
+			random, needs := rand.New(rand.NewPCG(seed, 1)), make([]time.Duration, 8)
+			r, stuck := newLeaderRig(t), new(atomic.Bool)
+			r.Cluster = slowRanges{r.tables, func(ctx context.Context, c ranges.Command) error {
+				switch {
+				case c.Arm == 0:
+					return nil
+				case c.Key.Table() == 1 && stuck.Load():
+					return wait.For(ctx, time.Hour)
+				}
+				return wait.For(ctx, needs[c.Key.Table()-1])
+			}}
+			must.Do(r.Book.Transport.Raise(base.LatestVersion))
+			for i := range needs {
+				needs[i] = 1700*time.Millisecond + time.Duration(random.Int64N(int64(5800*time.Millisecond)))
+				r.addTable(fmt.Sprint("t", i), 1)
+				r.pinner.slow = append(r.pinner.slow, base.TableID(i+1))
+			}
+			r.startPinning()
+			for i := range needs {
+				must.Equal(t, "the answer for one table alone", r.count(i), "")
+			}
+			time.AfterFunc(20*time.Second+time.Duration(random.Int64N(int64(10*time.Second))), func() { stuck.Store(true) })
+			var asking sync.WaitGroup
+			defer asking.Wait()
+			end := time.Now().Add(time.Minute)
+			for i := range needs {
+				asking.Go(func() {
+					time.Sleep(time.Duration(i) * 1300 * time.Microsecond)
+					for began := time.Now(); began.Before(end); began = time.Now() {
+						if code := r.count(i); i > 0 && (code != "" || time.Since(began) > needs[i]+leastStall+2*gatherQuiet) {
+							t.Errorf("seed %d: a table that needs %v got %q after %v", seed, needs[i], code, time.Since(began))
+						}
+					}
+				})
+			}
+		})
+	}
+}
+
+// count asks for an instant of the table with some number in its name, and keeps nothing.
+func (r *leaderRig) count(table int) base.Code {
+	claim := exportOf(meta.ExportID(fmt.Sprint(table)), fmt.Sprint("t", table), "")
+	claim.Export.CountOnly = true
+	return codeOf(r.ask(claim))
 }
 
 func TestManySlowTablesOfUnlikeSpeedsAreAllPinned(t *testing.T) {
@@ -404,13 +446,8 @@ func TestManySlowTablesOfUnlikeSpeedsAreAllPinned(t *testing.T) {
 			r.pinner.slow = append(r.pinner.slow, base.TableID(i+1))
 		}
 		r.startPinning()
-		ask := func(i int) base.Code {
-			count := exportOf(meta.ExportID(fmt.Sprint(i)), fmt.Sprint("t", i), "")
-			count.Export.CountOnly = true
-			return codeOf(r.ask(count))
-		}
 		for i := range tables {
-			must.Equal(t, "the answer for one table alone", ask(i), "")
+			must.Equal(t, "the answer for one table alone", r.count(i), "")
 		}
 		var asking sync.WaitGroup
 		defer asking.Wait()
@@ -418,7 +455,7 @@ func TestManySlowTablesOfUnlikeSpeedsAreAllPinned(t *testing.T) {
 		for i := range tables {
 			asking.Go(func() {
 				for time.Sleep(time.Duration(i) * 1300 * time.Microsecond); time.Now().Before(end); {
-					if code := ask(i); code != "" {
+					if code := r.count(i); code != "" {
 						t.Errorf("table %d got %q", i, code)
 					}
 				}

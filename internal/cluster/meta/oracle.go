@@ -20,6 +20,11 @@ func FirstCeiling(random uint64) base.Timestamp {
 // from images of their folders, their timestamps then match no version that a client has read since the images were made.
 func TermSkip(random uint64) base.Timestamp { return base.Timestamp(random % (4 * windowSize)) }
 
+// LeadOf returns the [OpenPin.Lead] that would now give an instant. It is negative if the oracle has passed that.
+func (c *Catalog) LeadOf(ts base.Timestamp) int {
+	return int(ts/windowSize) - int(c.Ceiling/windowSize)
+}
+
 // Window is the timestamps strictly between two ceilings. Only the leader
 // of the term that opened it may issue them, so no leader needs another's memory.
 type Window struct {
