@@ -26,34 +26,50 @@ func (l *Leader) chooseYielding(active []meta.Export, members []meta.Node, now b
 func (l *Leader) waitingDownloads(active []meta.Export, members []meta.Node, now base.Time) (all []forecast.Progress[meta.ExportID]) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var largest float64
+	shared := l.holdingsOfInstants(active, members)
 	for i := range active {
 		e, r := &active[i], lookup(l.exports, active[i].ID)
-		own, shared := holdingsOf(e, r.held.reported)
-		largest = max(largest, shared.Bytes)
 		if r.speed.waitsForCluster() && (e.Parts == 0 || e.Confirmed > 0) {
 			all = append(all, forecast.Progress[meta.ExportID]{
 				ID: e.ID, Sent: float64(max(r.speed.sent, e.Confirmed)), Total: float64(e.Size.Bytes), Lease: e.LeaseLeft(now, l.lastWalls).Seconds(),
-				Own: own, Shared: shared,
+				Age: now.Sub(e.Created).Seconds(), Holdings: forecast.Holdings{Own: r.ownHolding(e), Shared: shared[e.TS]},
 			})
-		}
-	}
-	// A node counts files and an export counts rows, so they are compared by their ratio. The instants that hold most are ended first.
-	if fullness := l.fullestBudget(members); fullness > 0 {
-		for i := range all {
-			all[i].Shared.Budget = largest / fullness
 		}
 	}
 	return all
 }
 
-// holdingsOf returns what an export that holds some bytes has against its own budget, and against the nodes'. A named snapshot keeps what its exports have released.
-func holdingsOf(e *meta.Export, held int64) (own, shared forecast.Holding) {
-	own = forecast.Holding{Bytes: float64(held), Budget: float64(e.Budget), Part: 1 - float64(e.Confirmed)/float64(max(e.Size.Bytes, 1))}
-	if e.Snapshot != "" && own.Part > 0 {
-		return own, forecast.Holding{Bytes: own.Bytes / own.Part, Part: 1}
+func (r *exportReport) ownHolding(e *meta.Export) forecast.Holding {
+	return forecast.Holding{Bytes: float64(r.held.reported), Budget: float64(e.Budget), Part: 1 - float64(e.Confirmed)/float64(max(e.Size.Bytes, 1))}
+}
+
+// holdingsOfInstants returns what each instant holds against the fullest node's budget. That is as much as its export that holds most, since they end together.
+// The caller holds l.mu.
+func (l *Leader) holdingsOfInstants(active []meta.Export, members []meta.Node) map[base.Timestamp]forecast.Holding {
+	instants, most := map[base.Timestamp]forecast.Holding{}, map[base.Timestamp]float64{}
+	for i := range active {
+		e := &active[i]
+		h := lookup(l.exports, e.ID).ownHolding(e)
+		if h.Bytes <= most[e.TS] {
+			continue
+		}
+		most[e.TS] = h.Bytes
+		if e.Snapshot != "" && h.Part > 0 { // the snapshot keeps what its exports have released
+			h.Bytes, h.Part = h.Bytes/h.Part, 1
+		}
+		instants[e.TS] = h
 	}
-	return own, forecast.Holding{Bytes: own.Bytes, Part: own.Part}
+	var largest float64
+	for _, h := range instants {
+		largest = max(largest, h.Bytes)
+	}
+	// A node counts files and an export counts rows, so they are compared by their ratio. The instants that hold most are ended first.
+	fullness := l.fullestBudget(members)
+	for ts, h := range instants {
+		h.Budget = largest / fullness
+		instants[ts] = h
+	}
+	return instants
 }
 
 // fullestBudget returns the greatest [meta.Budget.Fullness] of a storage node. The caller holds l.mu.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/control/forecast"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -51,7 +52,7 @@ func TestOnlyALateDownloadThatWaitsForTheClusterYields(t *testing.T) {
 	})
 }
 
-// A download that waits for its node's link is reported as one that waits for its partner's is: with no stall.
+// A client that confirms no part may want only some columns. A download that waits for its node's link is reported as one that waits for its partner's is: with no stall.
 func TestOneOfTwoLateDownloadsIsSavedThoughTheyHavePartsOrShareAFullLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		oneYields := func(withParts int, stalled time.Duration) bool {
@@ -109,4 +110,15 @@ func TestOneOfTwoDownloadsYieldsIfABudgetWouldEndBoth(t *testing.T) {
 			must.Equal(t, name, most, c.yielding)
 		})
 	}
+}
+
+func TestAnInstantHoldsWhatItsSlowestExportDoes(t *testing.T) {
+	l := newTriagingLeader()
+	file := base.Size{Bytes: 100}
+	active := []meta.Export{{ID: "ahead", TS: 1, Size: file, Confirmed: 75}, {ID: "behind", TS: 1, Size: file, Confirmed: 50}, {ID: "later", TS: 2, Size: file}}
+	held := []Held{{Export: "ahead", Bytes: 200}, {Export: "behind", Bytes: 400}, {Export: "later", Bytes: 30}}
+	l.record(&Heartbeat{Node: 1, Survey: &Survey{Held: held}, Load: meta.Load{Budget: meta.Budget{Limit: 100, History: 46}}})
+	l.overdue(active, nil)
+	must.Equal(t, "the holdings", l.holdingsOfInstants(active, []meta.Node{{ID: 1}}),
+		map[base.Timestamp]forecast.Holding{1: {Bytes: 400, Budget: 800, Part: 0.5}, 2: {Bytes: 30, Budget: 800, Part: 1}})
 }

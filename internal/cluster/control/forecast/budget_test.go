@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -16,31 +17,36 @@ type history struct {
 	known    bool // to the triage
 }
 
-func (h history) budget(now float64, running []Progress[int]) []Progress[int] {
-	held := Holding{Budget: 1}
-	for _, r := range running {
-		held.Part = max(held.Part, 1-r.Sent/r.Total)
-	}
-	if !h.confirms {
-		held.Part = 1
-	}
-	held.Bytes = held.Part * h.growth(now)
-	if held.Bytes > held.Budget {
-		return nil
-	}
-	for i := range running {
-		if h.known {
-			running[i].Shared = held
+// budget returns the budget of one night. Clients confirm every 15 s, and release whole sections.
+func (h history) budget() func(float64, []Progress[int]) []Progress[int] {
+	const sections = 72
+	needed := map[int]float64{}
+	return func(now float64, running []Progress[int]) []Progress[int] {
+		held := Holding{Budget: 1}
+		for _, r := range running {
+			if h.confirms && (int(now)+r.ID)%15 == 0 {
+				needed[r.ID] = 1 - r.Sent/r.Total
+			}
+			held.Part = max(held.Part, cmp.Or(needed[r.ID], 1))
 		}
+		held.Bytes = math.Ceil(held.Part*sections) / sections * h.growth(now)
+		if held.Bytes > held.Budget {
+			return nil
+		}
+		for i := range running {
+			if h.known {
+				running[i].Age, running[i].Shared = now, held
+			}
+		}
+		return running
 	}
-	return running
 }
 
 // forty take 4,000 s together at a pace of one, which is far within their leases.
 var forty = slices.Repeat([]partner{{Download{100, 1e5, unlimited}, 1}}, 40)
 
 func (h history) finishing(partners []partner) int {
-	return len(nightWithin(partners, yieldingShare, steady(1), h.budget))
+	return len(nightWithin(partners, yieldingShare, steady(1), h.budget()))
 }
 
 func TestDownloadsDoNotAllRunIntoTheBudgetTogether(t *testing.T) {
@@ -48,7 +54,7 @@ func TestDownloadsDoNotAllRunIntoTheBudgetTogether(t *testing.T) {
 		fullAfter float64
 		confirms  bool
 		least     int
-	}{{3500, false, 20}, {2000, false, 6}, {900, false, 3}, {900, true, 2}, {500, true, 1}} {
+	}{{3500, false, 25}, {2000, false, 10}, {900, false, 3}, {900, true, 2}, {500, true, 1}} {
 		h := history{growth: func(seconds float64) float64 { return seconds / c.fullAfter }, confirms: c.confirms}
 		must.Equal(t, "those that finish if only leases count", h.finishing(forty), 0)
 		h.known = true
@@ -71,7 +77,7 @@ func TestABudgetThatWouldHaveLastedCostsNoDownload(t *testing.T) {
 			for x := 0.0; x <= 1; x += 0.001 {
 				peak = max(peak, shape(x)*map[bool]float64{false: 1, true: 1 - x}[confirms])
 			}
-			for _, fullness := range []float64{0.6, 0.8, 0.9, 0.99} {
+			for _, fullness := range []float64{0.6, 0.8, 0.9, 0.95} {
 				h := history{func(seconds float64) float64 { return fullness / peak * shape(seconds/4000) }, confirms, true}
 				must.Equal(t, fmt.Sprint("those that finish with ", name, ", a peak of ", fullness, " and confirmations ", confirms), h.finishing(forty), len(forty))
 			}

@@ -20,8 +20,9 @@ const (
 	// A verdict stands until the first of the saved should have finished, but for no more than one part in
 	// verdictPart of any lease that it puts at risk. It always stands for leastVerdictSeconds.
 	verdictPart, leastVerdictSeconds = 8, 2 * measuringSeconds
-	// savedLeasePart of its lease must be enough for a download to be saved. The rest is for measuring.
-	savedLeasePart = 0.9
+	// Those that go first are as many as can finish in turnPart of their leases. If they were all that could finish in time, they
+	// would finish together, and a small error would lose them all. One goes first alone if savedLeasePart of its lease is enough.
+	turnPart, savedLeasePart = 0.5, 0.9
 	// A download is late only if it would expire at doubt times the pace that was measured.
 	doubt = 1.1
 )
@@ -31,12 +32,8 @@ type Progress[ID comparable] struct {
 	ID          ID
 	Sent, Total float64 // bytes
 	Lease       float64 // seconds from now
-	Own, Shared Holding // against its own budget, and against that of the fullest node
-}
-
-// secondsLeft returns how long the export will last, given its progress some seconds ago.
-func (p Progress[ID]) secondsLeft(earlier Progress[ID], seconds float64) float64 {
-	return min(p.Lease, p.Own.secondsLeft(earlier.Own, seconds), p.Shared.secondsLeft(earlier.Shared, seconds))
+	Age         float64 // seconds since its export was created
+	Holdings
 }
 
 // Share returns the part of another's share that each download gets which yields.
@@ -45,8 +42,9 @@ type Share func(yielding, others int) float64
 // Triage decides which downloads yield.
 type Triage[ID comparable] struct {
 	yielding     []ID
-	began, until float64             // of the measurement or the verdict
-	earlier      map[ID]Progress[ID] // when the measurement began
+	began, until float64        // of the measurement or the verdict
+	sent         map[ID]float64 // when the measurement began
+	trends       map[ID]trend
 }
 
 // Yielding returns those that yield at some time, in seconds.
@@ -56,18 +54,21 @@ func (t *Triage[ID]) Yielding(now float64, share Share, all []Progress[ID]) []ID
 		return t.yielding
 	}
 	var ids []ID
-	equal := Forecast{Capacity: float64(len(t.earlier))} // its unit is what one share has delivered in a second
+	equal := Forecast{Capacity: float64(len(t.sent))} // its unit is what one share has delivered in a second
+	trends := map[ID]trend{}
 	for _, p := range all {
-		earlier, known := t.earlier[p.ID]
-		if !known || earlier.Sent >= p.Sent {
+		trends[p.ID] = t.trends[p.ID].with(p.Holdings, now, p.Age)
+		had, known := t.sent[p.ID]
+		if !known || had >= p.Sent {
 			continue
 		}
-		seconds := now - t.began
-		if d := (Download{(p.Total - p.Sent) * seconds / (p.Sent - earlier.Sent), p.secondsLeft(earlier, seconds), math.Inf(1)}); d.Running() {
+		rate := (p.Sent - had) / (now - t.began)
+		d := Download{(p.Total - p.Sent) / rate, min(p.Lease, trends[p.ID].secondsLeft(p.Holdings, now, rate/p.Total)), math.Inf(1)}
+		if d.Running() {
 			ids, equal.Downloads = append(ids, p.ID), append(equal.Downloads, d)
 		}
 	}
-	t.yielding, t.earlier = nil, map[ID]Progress[ID]{}
+	t.yielding, t.sent, t.trends = nil, map[ID]float64{}, trends
 	if yielding, seconds := equal.triage(share); len(yielding) > 0 {
 		for _, i := range yielding {
 			t.yielding = append(t.yielding, ids[i])
@@ -77,7 +78,7 @@ func (t *Triage[ID]) Yielding(now float64, share Share, all []Progress[ID]) []ID
 	}
 	for _, p := range all {
 		if p.Sent > 0 { // the wait for a first byte says nothing of its rate
-			t.earlier[p.ID] = p
+			t.sent[p.ID] = p.Sent
 		}
 	}
 	t.began, t.until = now, now+measuringSeconds
@@ -100,8 +101,8 @@ func (f Forecast) triage(share Share) (yielding []int, seconds float64) {
 		}
 	}
 	slices.SortStableFunc(late, func(a, b int) int { return cmp.Compare(need(f.Downloads[a]), need(f.Downloads[b])) })
-	// finishes returns when the first few of the late would finish if the rest yielded, or nil unless that is in time.
-	finishes := func(saved int) []float64 {
+	// finishes returns when the first few of the late would finish if the rest yielded, or nil unless that is within some part of their leases.
+	finishes := func(saved int, part float64) []float64 {
 		yielding, others := len(late)-saved, len(safe)+saved
 		next := Forecast{Capacity: f.Capacity / (1 + share(yielding, others)*float64(yielding)/float64(others))}
 		for _, i := range late[:saved] {
@@ -110,17 +111,17 @@ func (f Forecast) triage(share Share) (yielding []int, seconds float64) {
 		next.Downloads = append(next.Downloads, safe...)
 		times := next.Finishes()[:saved]
 		for i, finish := range times {
-			if finish > savedLeasePart*next.Downloads[i].Lease {
+			if finish > part*next.Downloads[i].Lease {
 				return nil
 			}
 		}
 		return times
 	}
-	saved := sort.Search(len(late)-1, func(n int) bool { return finishes(n+1) == nil })
-	if saved == 0 {
+	if len(late) < 2 || finishes(1, savedLeasePart) == nil {
 		return nil, 0
 	}
-	seconds = slices.Min(finishes(saved))
+	saved := 1 + sort.Search(len(late)-2, func(n int) bool { return finishes(n+2, turnPart) == nil })
+	seconds = slices.Min(finishes(saved, savedLeasePart))
 	for _, i := range late[saved:] {
 		seconds = min(seconds, f.Downloads[i].Lease/verdictPart)
 	}

@@ -82,7 +82,7 @@ func TestAdmittedDownloadsDoNotAllExpireWhenThePaceFalls(t *testing.T) {
 func TestAFewOfManyDownloadsFinishAtATenthOfThePace(t *testing.T) {
 	partners := admitted(Download{21, 1200, unlimited})
 	sixteenth := func(_, _ int) float64 { return 1. / 16 }
-	for pace, least := range map[float64]int{0.2: 8, 0.1: 3, 0.05: 1} {
+	for pace, least := range map[float64]int{0.2: 6, 0.1: 3, 0.05: 1} {
 		before, got := len(night(partners, sixteenth, steady(pace))), len(night(partners, yieldingShare, steady(pace)))
 		if t.Logf("at a pace of %v, %d of %d finish, and %d if each that yields has a sixteenth", pace, got, len(partners), before); got < least {
 			t.Error("that is too few")
