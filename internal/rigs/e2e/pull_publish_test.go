@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -139,6 +141,22 @@ func TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { mustRun(t, f.shell(t, t.TempDir(), functions+script)) })
 	}
+}
+
+func TestAFoldersFirstShardShowsReadersNoPartOfATable(t *testing.T) {
+	t.Parallel()
+	f, dir := newPullFixture(t, smallParts), t.TempDir()
+	takeSnapshotOf(t, f.client, "ledger", "monday")
+	shown := func(shard string) int {
+		mustRun(t, f.shell(t, dir, "tidemark pull ledger -o lake/ --format parquet --snapshot monday --shard "+shard))
+		return len(must.Get(filepath.Glob(filepath.Join(dir, "lake/ledger/*.parquet"))))
+	}
+	known.Bug(t, "first-shards-show-part", func() error {
+		if first, all := shown("1/2"), shown("2/2"); first != 0 && first != all {
+			return known.Broken("a reader found %d of %d parts", first, all)
+		}
+		return nil
+	})
 }
 
 func TestEmptyChangesReplaceNoTable(t *testing.T) {
