@@ -10,7 +10,7 @@ const (
 	// The pace is zero while the mean wait for a core is under freeWait, which an idle machine takes to wake a thread.
 	// Beyond that it is pacePerWait times the excess, up to mostPace.
 	freeWait    = 250 * time.Microsecond
-	pacePerWait = 10
+	pacePerWait = 4
 	mostPace    = 5 * time.Millisecond
 	// A wait counts for no more than longestWait, so that a few stalls of the host are not taken for full cores.
 	longestWait = 3 * time.Millisecond

@@ -73,8 +73,8 @@ func TestThereIsNoPaceWhereItWouldGainNothing(t *testing.T) {
 func TestThePaceRisesWithTheWait(t *testing.T) {
 	for unpaced, want := range map[time.Duration][2]time.Duration{
 		400 * time.Microsecond:  {200 * time.Microsecond, time.Millisecond},
-		1500 * time.Microsecond: {2500 * time.Microsecond, 3 * time.Millisecond},
-		50 * time.Millisecond:   {mostPace, mostPace},
+		2500 * time.Microsecond: {2500 * time.Microsecond, 3 * time.Millisecond},
+		10 * time.Millisecond:   {mostPace, mostPace},
 	} {
 		var p pacer
 		drive(&p, 5*time.Second, crowded(unpaced))
@@ -98,7 +98,7 @@ func TestThePaceDoesNotOscillate(t *testing.T) {
 			t.Errorf("with %s the pace still goes from %v to %v after 15 s", name, low, high)
 		}
 		paces = drive(new(pacer), time.Minute, noisy(machine))
-		if low, high := slices.Min(paces[len(paces)/4:]), slices.Max(paces[len(paces)/4:]); high-low > 1200*time.Microsecond {
+		if low, high := slices.Min(paces[len(paces)/4:]), slices.Max(paces[len(paces)/4:]); high-low > 600*time.Microsecond {
 			t.Errorf("with %s and noise the pace goes from %v to %v", name, low, high)
 		}
 	}
