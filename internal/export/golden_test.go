@@ -38,7 +38,7 @@ func TestEncodersMakeTheBytesThatTheirNumbersStandFor(t *testing.T) {
 	t.Parallel()
 	def := schema.Definition{Name: "golden", PrimaryKey: []string{"id"}}
 	must.Do(json.Unmarshal([]byte(goldenColumns), &def.Columns))
-	table, counts := must.Get(schema.Compile(def)), metrics.New(nil, nil)
+	table, counts := must.Get(schema.Compile(def)), metrics.New(nil, nil, nil)
 	var scale memory.Scale
 	renderer := render.New(nil, nil, pace.New(new(exporttest.Governor), counts), counts, scale, nil)
 	got := map[string][]byte{}

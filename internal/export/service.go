@@ -11,7 +11,7 @@
 // The rows of either may go through an encoder, to make Parquet or compressed text: see encode.go and parts.go.
 //
 // This package serves clients. The other jobs have packages of their own, each of which imports only those after it:
-// supply gets a piece to a node, cache keeps it, render makes it, and layout finds it. They share piece, pace and metrics.
+// supply gets a piece to a node, cache keeps it, render makes it, standing has rows sorted ahead of time, and layout finds it. They share piece, pace and metrics.
 //
 // Invariants:
 //   - No byte of a piece is sent before the whole piece has matched its totals.
@@ -53,7 +53,7 @@ type Config struct {
 	Governor   pace.Governor
 	Peers      *http.Client   // reaches the other nodes' Mux
 	Mux        *http.ServeMux // only peers may reach it
-	CacheDir   string         // emptied at the start
+	CacheDir   string         // emptied at the start, but for the standing copies
 	CacheBytes int64
 	Memory     memory.Scale
 	HeldBytes  int64 // of the cache may be in memory, while the disk is shared with live traffic
@@ -140,7 +140,7 @@ func New(cfg Config) (*Service, error) {
 	s.SetYielding(nil)
 	s.makingAhead.SetLimit(mostPartsAhead)
 	s.maxWait.Store(new(24 * time.Second))
-	s.metrics = metrics.New(cfg.Metrics, s.CacheBytes)
+	s.metrics = metrics.New(cfg.Metrics, s.CacheBytes, s.StandingBytes)
 	s.pacer = pace.New(cfg.Governor, s.metrics)
 	s.renderer = render.New(cfg.Source, codec, s.pacer, s.metrics, cfg.Memory, cfg.Logger)
 	s.supplier, err = supply.New(supply.Config{
@@ -156,6 +156,7 @@ func New(cfg Config) (*Service, error) {
 	s.stop = stop
 	s.sweeper.Go(func() { s.sweep(ctx) })
 	s.sweeper.Go(func() { s.keepPreparing(ctx) })
+	s.sweeper.Go(func() { s.supplier.KeepStanding(ctx) })
 	s.sweeper.Go(func() {
 		for cfg.HeldBytes > 0 && wait.For(ctx, writeBackEvery) == nil {
 			s.supplier.Caches()[0].WriteBack(ctx)
@@ -190,6 +191,12 @@ func (s *Service) CacheBytes() (total int64) {
 	}
 	return total
 }
+
+// StandingBytes returns the size of the standing copies.
+func (s *Service) StandingBytes() int64 { return s.supplier.Standing().Bytes() }
+
+// SetStandingLimit bounds that, and removes files until the rest fit.
+func (s *Service) SetStandingLimit(bytes int64) { s.supplier.Standing().SetLimit(bytes) }
 
 // CacheTooSmall reports whether pieces are being rendered again for want of disk.
 func (s *Service) CacheTooSmall() bool { return s.supplier.Caches()[0].TooSmall() }

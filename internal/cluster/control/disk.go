@@ -54,6 +54,12 @@ func PressureOf(load meta.Load) Pressure {
 	return NoPins
 }
 
+// SpareBytes returns how much of a node's disk is free beyond its reserve. It is negative under pressure.
+func SpareBytes(load meta.Load) int64 {
+	reserve, free := headroom(load)
+	return free - reserve
+}
+
 // SpillBudget returns how much of a node's disk may hold entries for absent members. Those go well before the disk is under any pressure.
 func SpillBudget(load meta.Load) int64 {
 	if reserve, free := headroom(load); free < 2*reserve {

@@ -42,7 +42,7 @@ func (gate) Limited() bool     { return false }
 func (gate) SharesCores() bool { return false }
 
 func newTestCache(t testing.TB, g gate) *Cache {
-	m := metrics.New(nil, nil)
+	m := metrics.New(nil, nil, nil)
 	return must.Get(New(filepath.Join(t.TempDir(), "home-"), 1<<20, memory.Scale{}, pace.New(g, m), m, slog.Default()))
 }
 

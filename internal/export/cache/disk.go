@@ -48,3 +48,8 @@ func (d *disk) write(ctx context.Context, f *os.File, p []byte, at int64) error 
 	}
 	return nil
 }
+
+// WriteFile fills a file that is not a cache's, at the pace of one that is.
+func WriteFile(ctx context.Context, pacer *pace.Pacer, f *os.File, p []byte) error {
+	return (&disk{pacer}).write(ctx, f, p, 0)
+}

@@ -22,7 +22,7 @@ func (besideTraffic) Limited() bool { return true }
 
 func TestMemoryStandsInForASharedDiskUntilItIsNeeded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m := metrics.New(nil, nil)
+		m := metrics.New(nil, nil, nil)
 		c := must.Get(New(filepath.Join(t.TempDir(), "home-"), 1<<20, memory.Scale{}, pace.New(besideTraffic{}, m), m, slog.Default()))
 		frame := func(text base.Key) piece.Frames {
 			return piece.Frames(nil).Append(len(text), func(dst []byte) []byte { return append(dst, text...) })

@@ -12,6 +12,8 @@ type Set struct {
 	Sorted, Filtered, Measured, Encoded, Parts       prometheus.Counter
 	CacheRead, CacheWritten, ToPeers, ToClients      prometheus.Counter
 
+	Standing, Inherited prometheus.Counter
+
 	Sent       prometheus.Counter
 	CacheHits  prometheus.Counter
 	Assembled  prometheus.Counter
@@ -23,14 +25,18 @@ type Set struct {
 }
 
 // New registers the figures with r, unless that is nil.
-func New(r prometheus.Registerer, cacheBytes func() int64) *Set {
+func New(r prometheus.Registerer, cacheBytes, standingBytes func() int64) *Set {
 	auto := promauto.With(r)
 	counter := func(name, help string) prometheus.Counter {
 		return auto.NewCounter(prometheus.CounterOpts{Name: "tidemark_export_" + name, Help: help})
 	}
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_export_cache_bytes", Help: "Size of this node's cached pieces."},
 		func() float64 { return float64(cacheBytes()) })
+	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_export_standing_bytes", Help: "Size of this node's standing copies."},
+		func() float64 { return float64(standingBytes()) })
 	return &Set{
+		Standing:     counter("standing_built_bytes_total", "Bytes of stored rows put into standing copies."),
+		Inherited:    counter("inherited_bytes_total", "Bytes of stored rows that an instant found unchanged in a standing copy."),
 		Rendered:     counter("rendered_bytes_total", "Bytes scanned and rendered, before compression."),
 		Scanned:      counter("scanned_bytes_total", "Bytes of stored rows scanned for an export node to render."),
 		Compared:     counter("surveyed_bytes_total", "Bytes of rows scanned to find what differs between two instants."),

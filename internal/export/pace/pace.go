@@ -38,6 +38,7 @@ const (
 	Sorting         // stored rows, which are checked against their totals first
 	Packing         // them into a sorted batch; it is charged, and not counted
 	Filtering       // the rows of a sorted batch
+	Standing        // stored rows, which are measured for the standing copy
 	Measuring       // a slice's rows, as NDJSON
 	Encoding        // stored rows as a part, and checking them
 	Beginning       // a piece, whose calls, scan and file cost the same however small it is; it is charged by the piece, and not counted
@@ -54,7 +55,7 @@ const (
 // nanosPerByte is about what each kind of work costs a core.
 var nanosPerByte = [workKinds]float64{
 	Rendering: 6, Formatting: 2.5, Scanning: 3, Passing: 1, Comparing: 2, Inspecting: 1, Unpacking: 1.5, FromCache: 0.3, ToCache: 0.7,
-	Sorting: 5, Packing: 1, Filtering: 1, Measuring: 1.5, Encoding: 7, Beginning: float64(time.Millisecond),
+	Sorting: 5, Packing: 1, Filtering: 1, Measuring: 1.5, Encoding: 7, Standing: 6, Beginning: float64(time.Millisecond),
 	ToPeer: float64(governor.SendCost), ToClient: float64(governor.SendCost),
 }
 
@@ -79,7 +80,7 @@ type Pacer struct {
 func New(g Governor, m *metrics.Set) *Pacer {
 	return &Pacer{governor: g, counters: [workKinds]prometheus.Counter{
 		Rendering: m.Rendered, Formatting: m.Rendered, Scanning: m.Scanned, Comparing: m.Compared, Inspecting: m.Inspected, Unpacking: m.Unpacked,
-		Sorting: m.Sorted, Filtering: m.Filtered, Measuring: m.Measured, Encoding: m.Encoded,
+		Sorting: m.Sorted, Filtering: m.Filtered, Measuring: m.Measured, Encoding: m.Encoded, Standing: m.Standing,
 		FromCache: m.CacheRead, ToCache: m.CacheWritten, ToPeer: m.ToPeers, ToClient: m.ToClients,
 	}}
 }

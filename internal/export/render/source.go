@@ -23,6 +23,8 @@ type Source interface {
 	// Scan calls read with the rows at ts from span.Start up to span.End, or to the end of the local
 	// range if that comes first. It reads this node's replica or fails with ErrNotHere.
 	Scan(ts base.Timestamp, span base.Span, read func(Rows) error) error
+	// Current calls read with the segments of the local range that holds a key, and its rows as they now stand. It is otherwise like Scan.
+	Current(key base.Key, read func(segments []base.Extent, rows Rows) error) error
 }
 
 // Rows is a span of a replica, at an instant.

@@ -44,16 +44,16 @@ func (r *job) copyRows(ctx context.Context) (piece.Result, error) {
 	return piece.Result{End: r.rows.Span().End, Stored: true, RowSum: piece.IndexSum(0, r.out.Rows)}, err
 }
 
-// EachRow is [Renderer.Render] for stored rows, but yields them as it scans. The caller holds one of [Renderer.Cores], and paces its own work on each row.
-func (n *Renderer) EachRow(ctx context.Context, table *schema.Table, req piece.Request, yield func(schema.Row) error) (res piece.Result, err error) {
+// EachRow is [Renderer.Render] for stored rows, but yields them as it scans, each with its version. The caller holds one of [Renderer.Cores], and paces its own work on each row.
+func (n *Renderer) EachRow(ctx context.Context, table *schema.Table, req piece.Request, yield func(base.Timestamp, schema.Row) error) (res piece.Result, err error) {
 	scanning, room := n.pacer.NewMeter(pace.Scanning), req.MaxRowBytes()
-	take := func(_ base.Timestamp, row schema.Row) error {
+	take := func(version base.Timestamp, row schema.Row) error {
 		if room -= int64(len(row)); room < 0 {
 			return errSurplus
 		} else if err := scanning.Add(ctx, len(row)); err != nil {
 			return err
 		}
-		return yield(row)
+		return yield(version, row)
 	}
 	err = n.source.Scan(req.TS, req.Rest(), func(rows Rows) (err error) {
 		res, err = withColumns(table, req, rows, func(rows Rows) (piece.Result, error) {
@@ -63,6 +63,14 @@ func (n *Renderer) EachRow(ctx context.Context, table *schema.Table, req piece.R
 		return err
 	})
 	return res, errors.Join(err, scanning.Finish(ctx))
+}
+
+// Current is that of its [Source], for rows as a table shows them.
+func (n *Renderer) Current(table *schema.Table, key base.Key, read func(segments []base.Extent, rows Rows) error) error {
+	return n.source.Current(key, func(segments []base.Extent, stored Rows) error {
+		_, err := withColumns(table, piece.Request{}, stored, func(rows Rows) (none piece.Result, _ error) { return none, read(segments, rows) })
+		return err
+	})
 }
 
 // RenderStored turns an answer of stored rows, which it takes out of b, into the answer that the replica would have rendered.

@@ -16,6 +16,7 @@ type Directory struct {
 	Encoded []byte
 	// Tag has its length and its [piece.IndexSum].
 	Tag  piece.Tag
+	Fold Fold
 	bins []entry
 }
 
@@ -25,7 +26,10 @@ type entry struct{ at, start uint32 }
 // ReadDirectory indexes a directory that has passed its check, and keeps it.
 func ReadDirectory(encoded []byte) Directory {
 	d := Directory{Encoded: encoded, Tag: piece.Tag{Bytes: int64(len(encoded)), Sum: piece.IndexSum(0, encoded)}}
-	for rest, start := encoded, uint32(0); len(rest) > 0; {
+	rest := encoded
+	d.Fold.kept, rest = cutBitmap(rest)
+	d.Fold.inherited, rest = cutBitmap(rest)
+	for start := uint32(0); len(rest) > 0; {
 		d.bins = append(d.bins, entry{uint32(len(encoded) - len(rest)), start})
 		_, rest = cut(rest)
 		rest, start = rest[4*entryWords:], start+binary.LittleEndian.Uint32(rest)

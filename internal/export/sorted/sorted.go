@@ -2,7 +2,8 @@
 //
 // A sorted batch is frames, each of which is one bin of rows, and a directory of the bins. A row's number is its place in key order.
 //
-//	directory = (length of sort key | the bin's least sort key | length of the frame (4) | least row number (4) | greatest (4))...
+//	directory = fold | (length of sort key | the bin's least sort key | length of the frame (4) | least row number (4) | greatest (4))...
+//	fold      = length | bitmap of the standing rows that are kept | length | bitmap of their numbers here
 //	bin       = (row number | length of the row | stored row)...
 //
 // A frame that is shorter than its bin holds that as an S2 block. Lengths and numbers are varints, or else little-endian.
@@ -11,13 +12,12 @@ package sorted
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
@@ -34,6 +34,12 @@ const (
 	sampleBytes = 32 << 10
 )
 
+// BatchBytes is about the [Weight] of one batch. Each slice opens each batch twice, so longer ones cost less, but a batch is sorted in memory.
+const BatchBytes = 16 << 20
+
+// Weight bounds the memory that some rows take while they are sorted.
+func Weight(t base.Totals) int64 { return t.In[base.NDJSON].Bytes + 64*t.Rows }
+
 // Builder makes a sorted batch. Its zero value is ready.
 type Builder struct {
 	data   []byte // each row as a bin holds it
@@ -44,6 +50,8 @@ type Builder struct {
 	byKey map[string]int32
 	order []placed
 	bin   []byte
+
+	kept, inherited []int32 // see [Fold]
 }
 
 // placed is where a row lies in data.
@@ -55,6 +63,7 @@ type group struct{ start, end, id, rows int32 }
 // Reset forgets the rows, and keeps the memory.
 func (b *Builder) Reset() {
 	b.data, b.keys, b.rows, b.groups = b.data[:0], b.keys[:0], b.rows[:0], b.groups[:0]
+	b.kept, b.inherited = b.kept[:0], b.inherited[:0]
 	clear(b.byKey)
 }
 
@@ -63,11 +72,13 @@ func (b *Builder) Expect(rows, bytes int64) {
 	b.rows, b.data = slices.Grow(b.rows, int(rows)), slices.Grow(b.data, int(bytes))
 }
 
-// Len returns how many rows have been added.
-func (b *Builder) Len() int { return len(b.rows) }
+// Len returns how many rows have been added or inherited.
+func (b *Builder) Len() int { return len(b.rows) + len(b.kept) }
 
 // Truncate forgets all but the first rows.
 func (b *Builder) Truncate(rows int) {
+	inherited, _ := slices.BinarySearch(b.inherited, int32(rows))
+	b.kept, b.inherited, rows = b.kept[:inherited], b.inherited[:inherited], rows-inherited
 	for _, row := range b.rows[rows:] {
 		b.groups[row.group].rows--
 	}
@@ -77,9 +88,15 @@ func (b *Builder) Truncate(rows int) {
 // Add copies the next row in key order.
 func (b *Builder) Add(sortKey []byte, row schema.Row) {
 	id, start := b.groupOf(sortKey[:min(len(sortKey), maxKeyBytes)]), len(b.data)
-	b.data = append(binary.AppendUvarint(binary.AppendUvarint(b.data, uint64(len(b.rows))), uint64(len(row))), row...)
-	b.rows = append(b.rows, placed{int32(start), int32(len(b.data)), id, int32(len(b.rows))})
+	b.data = append(binary.AppendUvarint(binary.AppendUvarint(b.data, uint64(b.Len())), uint64(len(row))), row...)
+	b.rows = append(b.rows, placed{int32(start), int32(len(b.data)), id, int32(b.Len())})
 	b.groups[id].rows++
+}
+
+// Inherit says that the next row in key order is the one with a number in a standing batch.
+func (b *Builder) Inherit(number int32) {
+	b.inherited = append(b.inherited, int32(b.Len()))
+	b.kept = append(b.kept, number)
 }
 
 func (b *Builder) key(g group) []byte { return b.keys[g.start:g.end] }
@@ -126,6 +143,7 @@ func (b *Builder) sort() []placed {
 
 // Finish appends the sorted batch's frames and directory to out. It tells worked of each bin's length, and stops at its error.
 func (b *Builder) Finish(out *piece.Buffer, worked func(bytes int) error) error {
+	out.Index = appendBitmap(appendBitmap(out.Index, b.kept), b.inherited)
 	rows, least := b.sort(), int32(1)
 	if len(b.groups) > mostBins {
 		least += int32(len(rows) / (mostBins / 2))
@@ -187,62 +205,4 @@ func (b *Builder) appendCompressed(dst []byte, rows []placed) []byte {
 func cut(b []byte) (first, rest []byte) {
 	length, n := binary.Uvarint(b)
 	return b[n:][:length], b[n+int(length):]
-}
-
-// Reader unpacks bins. It keeps its memory from call to call, and its zero value is ready.
-type Reader struct {
-	unpacked []byte
-	kept     []numbered
-}
-
-type numbered struct {
-	number uint64
-	row    schema.Row
-}
-
-// Read calls yield, in key order, with the rows that keep accepts in some frames of a sorted batch, which have passed their check.
-func (r *Reader) Read(frames piece.Frames, keep func(schema.Row) (bool, error), yield func(schema.Row) error) error {
-	return r.read(frames, 0, math.MaxInt64, keep, yield)
-}
-
-// ReadNumbered is [Reader.Read] for the rows with a number from one up to another.
-func (r *Reader) ReadNumbered(frames piece.Frames, from, to int64, yield func(schema.Row) error) error {
-	return r.read(frames, from, to, func(schema.Row) (bool, error) { return true, nil }, yield)
-}
-
-func (r *Reader) read(frames piece.Frames, from, to int64, keep func(schema.Row) (bool, error), yield func(schema.Row) error) error {
-	r.unpacked, r.kept = r.unpacked[:0], r.kept[:0]
-	defer func() { clear(r.kept) }()
-	for len(frames) > 0 {
-		bin, length, rest := frames.Cut()
-		if int64(len(bin)) < length {
-			if len(r.unpacked) == 0 { // all at once, since earlier rows would keep any memory that it had outgrown
-				r.unpacked = slices.Grow(r.unpacked, int(frames.PlainLen()))
-			}
-			var err error
-			if bin, err = s2.Decode(r.unpacked[len(r.unpacked):][:length], bin); err != nil {
-				return piece.ErrDamaged
-			}
-			r.unpacked = r.unpacked[:len(r.unpacked)+int(length)]
-		}
-		for frames = rest; len(bin) > 0; {
-			number, n := binary.Uvarint(bin)
-			var row []byte
-			if row, bin = cut(bin[n:]); int64(number) < from || int64(number) >= to {
-				continue
-			}
-			if kept, err := keep(row); err != nil {
-				return err
-			} else if kept {
-				r.kept = append(r.kept, numbered{number, row})
-			}
-		}
-	}
-	slices.SortFunc(r.kept, func(x, y numbered) int { return cmp.Compare(x.number, y.number) })
-	for _, kept := range r.kept {
-		if err := yield(kept.row); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -34,7 +34,7 @@ func lookUp(t *testing.T, from *piece.Buffer, span base.Span, first, end int) (r
 	for _, s := range ReadDirectory(from.Index).Find([]base.Span{span}, int64(first), int64(end)) {
 		frames = append(frames, from.Frames[s.Start:s.End]...)
 	}
-	err := new(Reader).Read(frames, func(row schema.Row) (bool, error) {
+	err := new(Reader).Read(Bins{frames, func(row schema.Row) (bool, error) {
 		read++
 		key, text, _ := strings.Cut(string(row), " ")
 		number, err := strconv.Atoi(text)
@@ -42,7 +42,7 @@ func lookUp(t *testing.T, from *piece.Buffer, span base.Span, first, end int) (r
 	}, func(row schema.Row) error {
 		rows = append(rows, string(row))
 		return nil
-	})
+	}}, Bins{}, Fold{})
 	must.Equal(t, "error", err, nil)
 	return rows, read
 }

@@ -46,10 +46,10 @@ func FuzzUnevenBatches(f *testing.F) {
 		for _, some := range ReadDirectory(batch.Index).Find(spans, 0, math.MaxInt64) {
 			bins = append(bins, batch.Frames[some.Start:some.End]...)
 		}
-		must.Do(reader.Read(bins, func(row schema.Row) (bool, error) { return filter.Passes(row), nil }, func(row schema.Row) error {
+		must.Do(reader.Read(Bins{bins, func(row schema.Row) (bool, error) { return filter.Passes(row), nil }, func(row schema.Row) error {
 			got = append(got, row...)
 			return nil
-		}))
+		}}, Bins{}, Fold{}))
 		formattest.Same(t, "the slice", got, want)
 	})
 }

@@ -82,7 +82,7 @@ func (s *Supplier) totalsAt(ctx context.Context, ts base.Timestamp, recipe *Reci
 			continue
 		}
 		req := piece.Request{TS: ts, Span: part, From: part.Start}
-		if err := s.filterBatch(ctx, req, newRecipe("", part.Start.Table(), columns, 0), p, &at, func(int) {}, add); err != nil {
+		if err := s.filterBatch(ctx, req, newRecipe("", part.Start.Table(), columns, 0), p, &at, taker{expect: func(int) {}, row: add}); err != nil {
 			return sum, err
 		}
 	}

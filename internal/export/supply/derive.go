@@ -12,6 +12,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/export/sorted"
+	"github.com/quarrytide/tidemark/internal/export/standing"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -39,6 +41,11 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 	var at desk // which is kept from batch to batch, since a small slice's turns are far shorter than its waits
 	defer at.leave()
 	res, err := s.deriveIn(ctx, req, &at, true, b)
+	for errors.Is(err, standing.ErrGone) { // its rows now make other batches
+		b.Rows = b.Rows[:0]
+		at.leave()
+		res, err = s.deriveIn(ctx, req, &at, true, b)
+	}
 	for last, measured := res, int64(0); err == nil && last.End == req.Span.End && len(res.Further) < len(req.Further); {
 		if measured += piece.TextBytes(last.Measured); measured+int64(len(b.Rows)) > FurtherBytes {
 			break
@@ -71,7 +78,7 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, at *desk, ma
 	if err != nil {
 		return res, err
 	}
-	unsorted := func(b batch) bool { return !s.cache.Has(sortedID{req.TS, b.Span, recipe.orderName}.request()) }
+	unsorted := func(b batch) bool { return !s.cache.Has(b.id(req.TS, recipe).request()) }
 	if slices.ContainsFunc(batches, unsorted) {
 		if !maySort {
 			return res, errNotSorted
@@ -79,18 +86,23 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, at *desk, ma
 		s.sortAhead(ctx, req)
 	}
 	table, measuring := recipe.Table(), s.pacer.NewMeter(pace.Measuring)
-	take := func(row schema.Row) error {
+	var to taker
+	to.row = func(row schema.Row) error {
 		if b.Rows = append(binary.AppendUvarint(b.Rows, uint64(len(row))), row...); int64(len(b.Rows)) > req.MaxRowBytes() {
 			return errSurplus
 		}
 		return nil
 	}
-	expect := func(bytes int) { b.Rows = withRoom(b.Rows, bytes) }
+	to.expect = func(bytes int) { b.Rows = withRoom(b.Rows, bytes) }
 	if req.Measure {
-		expect = func(int) {}
-		take = func(row schema.Row) error {
+		add := func(of *schema.Table, row schema.Row, totals base.Totals) {
+			res.Measured = layout.AddRow(res.Measured, totals, func() base.Key { return base.RowKey(req.From.Table(), of.AppendKey(nil, row)) })
+		}
+		to.expect = func(int) {}
+		to.measured = func(stub schema.Row, totals base.Totals) { add(recipe.Source(), stub, totals) }
+		to.row = func(row schema.Row) error {
 			totals := table.Measure(row)
-			res.Measured = layout.AddRow(res.Measured, totals, func() base.Key { return base.RowKey(req.From.Table(), table.AppendKey(nil, row)) })
+			add(table, row, totals)
 			return measuring.Add(ctx, int(totals.In[base.NDJSON].Bytes))
 		}
 	}
@@ -101,7 +113,7 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, at *desk, ma
 			break
 		}
 		at.giveWay(ctx)
-		if err := s.filterBatch(ctx, req, recipe, batch, at, expect, take); err != nil {
+		if err := s.filterBatch(ctx, req, recipe, batch, at, to); err != nil {
 			return piece.Result{}, err
 		}
 	}
@@ -111,19 +123,22 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, at *desk, ma
 	return res, measuring.Finish(ctx)
 }
 
-// batchBytes is about how much of a table makes one sorted batch: its NDJSON, and sortBytes for each row.
-// Each slice opens each sorted batch twice, so longer ones cost less, but a batch is sorted in memory.
-const batchBytes, sortBytes = 16 << 20, 64
-
-func sortingWeight(t base.Totals) int64 { return t.In[base.NDJSON].Bytes + sortBytes*t.Rows }
-
 // batch is consecutive pieces of a table, which are sorted together.
 type batch struct {
 	base.Extent
 	section    *layout.Tiling
 	first, end int // its pieces in that
 
-	stretches []stretch // take the place of its pieces and totals, for a recipe of changes
+	onto      *standing.File // if not nil, the sorted batch has only the rows that this lacks
+	stretches []stretch      // take the place of its pieces and totals, for a recipe of changes
+}
+
+func (b batch) id(ts base.Timestamp, recipe *Recipe) sortedID {
+	id := sortedID{ts: ts, span: b.Span, order: recipe.orderName}
+	if b.onto != nil {
+		id.onto = b.onto.Name
+	}
+	return id
 }
 
 func (b batch) pieces(yield func(base.Extent) bool) {
@@ -151,7 +166,7 @@ func (b batch) numbers(span base.Span) (first, end int64) {
 }
 
 // batchesOf returns the batches that a request's rows are in. They leave out the pieces in which its
-// recipe selects no key. Otherwise they depend only on the section, so that different recipes share them.
+// recipe selects no key. Otherwise they depend only on the section and the standing copy, so that different recipes share them.
 func (s *Supplier) batchesOf(ctx context.Context, req piece.Request) (_ *Recipe, wanted []batch, _ error) {
 	recipe, sections, err := s.recipeAt(ctx, req.TS, req.From.Table(), req.Recipe)
 	if err != nil {
@@ -175,21 +190,30 @@ func (s *Supplier) batchesOf(ctx context.Context, req piece.Request) (_ *Recipe,
 		}
 		current = batch{}
 	}
+	files := s.standing.Overlapping(recipe.kind, section.Span)
 	for i := range pieces.Len() {
 		p := pieces.Extent(i)
 		if p.Totals.Rows == 0 {
 			continue
 		}
-		has := recipe.mayHave(p)
+		has, onto := recipe.mayHave(p), fileWith(files, p)
+		if onto != current.onto {
+			finish()
+		}
 		if has {
 			if current.section == nil {
-				current.Span, current.section, current.first = p.Span, pieces, i
+				current.Span, current.section, current.first, current.onto = p.Span, pieces, i, onto
 			}
 			current.Span.End, current.end = p.Span.End, i+1
 			current.Totals.Add(p.Totals)
 		}
 		start := end
-		if end += sortingWeight(p.Totals); !has || end/batchBytes != start/batchBytes {
+		end += sorted.Weight(p.Totals)
+		full := end/sorted.BatchBytes != start/sorted.BatchBytes
+		if onto != nil { // a file is one batch, unless its keys have gained many rows
+			full = sorted.Weight(current.Totals) > sorted.BatchBytes
+		}
+		if !has || full {
 			finish()
 		}
 	}

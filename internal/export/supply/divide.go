@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/export/sorted"
 )
 
 // scanRounds is how many choices of replicas are tried for one whose rows match their totals.
@@ -59,7 +60,7 @@ func (s *Supplier) piecesToSort(ctx context.Context, req piece.Request, recipe *
 	added := func(p base.Extent) int64 {
 		return int64(recipe.Source().Places().Width() - table.At(p.Revision).Places().Width())
 	}
-	outgrown := func(p base.Extent) bool { return 2*added(p)*p.Totals.Rows > sortingWeight(p.Totals) }
+	outgrown := func(p base.Extent) bool { return 2*added(p)*p.Totals.Rows > sorted.Weight(p.Totals) }
 	if err != nil || !slices.ContainsFunc(listed.Extents(), outgrown) {
 		return listed, err
 	}

@@ -5,33 +5,44 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/sorted"
+	"github.com/quarrytide/tidemark/internal/export/standing"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // A node remembers so many directories of sorted batches, of up to so many bytes. A small slice's own rows in a sorted batch are often shorter than its directory.
-const keptDirectories, keptDirectoryBytes = 1024, 32 << 10
+const keptDirectories, keptDirectoryBytes = 1024, 64 << 10
 
 // sortedID names a sorted batch.
 type sortedID struct {
 	ts    base.Timestamp
 	span  base.Span
 	order string
+	onto  string // the name of a file of the standing copy, if it is folded onto one
 }
 
 func (id sortedID) request() piece.Request {
-	return piece.Request{TS: id.ts, Span: id.span, SortedBy: id.order}
+	return piece.Request{TS: id.ts, Span: id.span, SortedBy: id.order + id.onto}
 }
 
-// filterBatch yields, in key order, the rows that a recipe makes of a batch, as far as a request asks for them.
-// First it says about how long they will be. It works at a desk, which the caller leaves.
-func (s *Supplier) filterBatch(ctx context.Context, req piece.Request, recipe *Recipe, from batch, at *desk, expect func(bytes int), yield func(schema.Row) error) error {
-	if err := s.loadBins(ctx, req, recipe, from, at); err != nil {
+// taker takes a recipe's rows in key order.
+type taker struct {
+	expect func(bytes int) // is first told about how long a batch's rows will be
+	row    func(schema.Row) error
+	// measured, unless it is nil, takes the place of row where the standing copy has a row's totals. The stub has the key of the recipe's source.
+	measured func(stub schema.Row, totals base.Totals)
+}
+
+// filterBatch hands on the rows that a recipe makes of a batch, as far as a request asks for them. It works at a desk, which the caller leaves.
+func (s *Supplier) filterBatch(ctx context.Context, req piece.Request, recipe *Recipe, from batch, at *desk, to taker) error {
+	fold, err := s.loadBins(ctx, req, recipe, from, at)
+	if err != nil {
 		return err
 	}
 	filter, filtering, asked := recipe.NewFilter(), s.pacer.NewMeter(pace.Filtering), req.Rest()
@@ -48,25 +59,42 @@ func (s *Supplier) filterBatch(ctx context.Context, req piece.Request, recipe *R
 		}
 		return kept, filtering.Add(ctx, len(row))
 	}
-	changes := changeMerger{filter: filter, yield: yield}
+	changes := changeMerger{filter: filter, yield: to.row}
 	project := func(row schema.Row) error {
 		if length > 0 {
-			expect(length)
+			to.expect(length)
 			length = 0
 		}
 		if recipe.since != 0 {
 			return changes.add(row)
 		}
-		return yield(filter.Project(row))
+		return to.row(filter.Project(row))
 	}
-	if err := at.reader.Read(at.bins.Frames, keep, project); err != nil {
+	inherited := sorted.Bins{Keep: keep, Yield: project}
+	if from.onto != nil {
+		projection := slices.Index(from.onto.Projections, recipe.projection)
+		query := standing.Query{SortKeys: recipe.sortKeys, Entries: to.measured != nil && projection >= 0}
+		query.From, query.To = fold.Bounds(from.numbers(asked))
+		if inherited.Frames, err = s.standingBins(ctx, from.onto, query); err != nil {
+			return err
+		}
+		defer piece.SpareBins.Put(inherited.Frames)
+		if query.Entries {
+			inherited.Keep = func(entry schema.Row) (bool, error) { return keep(standing.Entry(entry).Stub()) }
+			inherited.Yield = func(entry schema.Row) error {
+				to.measured(standing.Entry(entry).Stub(), standing.Entry(entry).Totals(projection))
+				return nil
+			}
+		}
+	}
+	if err := at.reader.Read(sorted.Bins{Frames: at.bins.Frames, Keep: keep, Yield: project}, inherited, fold); err != nil {
 		return err
 	}
 	return errors.Join(changes.finishKey(nil), filtering.Finish(ctx))
 }
 
-// loadBins puts on a desk those bins of a sorted batch that may have a request's rows. It sorts the batch if the cache lacks it.
-func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Recipe, from batch, at *desk) error {
+// loadBins puts on a desk those bins of a sorted batch that may have a request's rows, and returns its fold. It sorts the batch if the cache lacks it.
+func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Recipe, from batch, at *desk) (sorted.Fold, error) {
 	spans := recipe.sortKeys
 	if recipe.order == nil {
 		for _, keys := range recipe.within(overlap(req.Rest(), from.Span)) {
@@ -74,7 +102,7 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 		}
 	}
 	first, end := from.numbers(req.Rest())
-	id := sortedID{req.TS, from.Span, recipe.orderName}
+	id := from.id(req.TS, recipe)
 	known, _ := s.directories.Get(id)
 	pick := func(directory []byte) (patch.Layout, error) {
 		if directory != nil {
@@ -89,7 +117,7 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 		found, err := s.cache.Select(ctx, id.request(), known.Tag, &at.bins, pick)
 		switch unpacked := at.bins.Frames.PlainLen(); {
 		case err != nil || found && s.suits(at, unpacked):
-			return err
+			return known.Fold, err
 		case found:
 			err = s.seat(ctx, at, unpacked)
 		default:
@@ -98,7 +126,8 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 				if s.seat(ctx, at, whole.Frames.PlainLen()) != nil {
 					return
 				}
-				chosen := sorted.ReadDirectory(whole.Index).Find(spans, first, end)
+				known = sorted.ReadDirectory(slices.Clone(whole.Index))
+				chosen := known.Find(spans, first, end)
 				made, at.bins.Frames = true, piece.SpareBins.Grow(nil, chosen.Len())
 				for _, bins := range chosen {
 					at.bins.Frames = append(at.bins.Frames, whole.Frames[bins.Start:bins.End]...)
@@ -106,8 +135,8 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 			})
 		}
 		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
-			return err
+			return sorted.Fold{}, err
 		}
 	}
-	return nil
+	return known.Fold, nil
 }

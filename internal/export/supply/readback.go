@@ -80,7 +80,7 @@ func (s *Supplier) readBack(ctx context.Context, req piece.Request, b *piece.Buf
 	var d desk
 	defer d.leave()
 	found, err := s.cache.Select(ctx, at.request(), piece.Tag{}, &d.bins, func(directory []byte) (patch.Layout, error) {
-		return sorted.ReadDirectory(directory).Find(sorted.AllKeys, at.first, at.end), s.seat(ctx, &d, batchBytes)
+		return sorted.ReadDirectory(directory).Find(sorted.AllKeys, at.first, at.end), s.seat(ctx, &d, sorted.BatchBytes)
 	})
 	if !found || err != nil {
 		return piece.Result{}, err

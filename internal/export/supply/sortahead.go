@@ -67,7 +67,7 @@ func (s *Supplier) sortAhead(ctx context.Context, req piece.Request) {
 
 // startSorting sorts a recipe's batches in some keys of one section, for as long as an export needs them.
 func (s *Supplier) startSorting(ctx context.Context, ts base.Timestamp, recipe *Recipe, span base.Span) {
-	id, req := sortedID{ts, span, recipe.orderName}, piece.Request{TS: ts, Recipe: recipe.ID, Span: span, From: span.Start}
+	id, req := sortedID{ts: ts, span: span, order: recipe.orderName}, piece.Request{TS: ts, Recipe: recipe.ID, Span: span, From: span.Start}
 	if !s.sortingAhead.begin(id) {
 		return
 	}

@@ -79,7 +79,7 @@ var spareSorters memory.Shelf[sorter]
 
 // sort puts a sorted batch into the cache, unless someone else does so first. If it sorts the batch, it shows the result to made.
 func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, made func(*piece.Buffer)) error {
-	id := sortedID{ts, from.Span, recipe.orderName}
+	id := from.id(ts, recipe)
 	fill := func(ctx context.Context, whole piece.Request, _ *piece.Buffer) (*piece.Contents, error) {
 		if v, err := s.source.View(); err == nil && recipe.order != nil && v.IsReady(ts, from.Span.Start.Table()) {
 			ctx = wait.WithRank(ctx, wait.RankOf(v.Pinned(ts, from.Span.Start.Table()).Totals.In[base.NDJSON].Bytes/sharingSlices))
@@ -90,7 +90,7 @@ func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, 
 		var slot place
 		defer slot.leave()
 		lane := s.sorting.fetched
-		if s.replicasFor(piece.Request{From: from.Span.Start})[0].ID == s.source.Self() {
+		if from.onto != nil || s.replicasFor(piece.Request{From: from.Span.Start})[0].ID == s.source.Self() {
 			lane = s.sorting.own
 		}
 		if err := slot.enter(ctx, lane); err != nil {
@@ -116,7 +116,9 @@ func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, 
 // sortBatch appends a batch to b, sorted in a recipe's order. If the rows are the node's own, it keeps one core throughout.
 func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, own bool, builder *sorted.Builder, b *piece.Buffer) error {
 	builder.Reset()
-	builder.Expect(from.Totals.Rows, from.Totals.In[base.CSV].Bytes)
+	if from.onto == nil {
+		builder.Expect(from.Totals.Rows, from.Totals.In[base.CSV].Bytes)
+	}
 	table, sorting := recipe.Source(), s.pacer.NewMeter(pace.Sorting)
 	key := []byte(base.RowKey(from.Span.Start.Table(), nil))
 	add := func(row schema.Row) error {
@@ -143,7 +145,7 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 	}
 	var core place
 	defer core.leave()
-	scanHere := func(ctx context.Context, req piece.Request, yield func(schema.Row) error) (piece.Result, error) {
+	scanHere := func(ctx context.Context, req piece.Request, yield func(base.Timestamp, schema.Row) error) (piece.Result, error) {
 		if core.outranked(ctx) {
 			core.leave()
 		}
@@ -152,11 +154,23 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 		}
 		return contain.Value(func() (piece.Result, error) { return s.renderer.EachRow(ctx, table, req, yield) })
 	}
+	rowsHere := func(ctx context.Context, req piece.Request, yield func(schema.Row) error) (piece.Result, error) {
+		return scanHere(ctx, req, func(_ base.Timestamp, row schema.Row) error { return yield(row) })
+	}
+	folder, err := s.newFolder(from.onto, table, builder, add)
+	if err != nil {
+		return err
+	}
 	for p := range from.pieces {
+		if folded, err := folder.fold(ctx, scanHere, storedRequest(ts, p, 0)); err != nil {
+			return err
+		} else if folded {
+			continue
+		}
 		err := checked(p.Span, func(round int) (got, want piece.Tally, err error) {
 			req, had := storedRequest(ts, p, round), builder.Len()
-			if own && round == 0 {
-				if got, err = scanStored(ctx, scanHere, table, req, add); err == nil {
+			if own && round == 0 && from.onto == nil {
+				if got, err = scanStored(ctx, rowsHere, table, req, add); err == nil {
 					return got, req.Want, nil
 				}
 				s.logPanic(err)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/layout"
+	"github.com/quarrytide/tidemark/internal/export/sorted"
 )
 
 // The two instants of some changes, as indexes.
@@ -26,7 +27,7 @@ func (s *stretch) weight() (most int64) {
 		for _, p := range pieces {
 			sum.Add(p.Totals)
 		}
-		weight := sortingWeight(sum)
+		weight := sorted.Weight(sum)
 		if instant == earlier {
 			weight += s.added * sum.Rows
 		}
@@ -52,7 +53,7 @@ func stretchesOf(span base.Span, pieces [2]*layout.Tiling, added int64) (all []s
 				current.pieces[instant] = append(current.pieces[instant], batch{Extent: p, section: tiling, first: i, end: i + 1})
 			}
 		}
-		if at = min(ends[earlier], ends[later], span.End); ends[earlier] != ends[later] && at < span.End && current.weight() < batchBytes {
+		if at = min(ends[earlier], ends[later], span.End); ends[earlier] != ends[later] && at < span.End && current.weight() < sorted.BatchBytes {
 			continue
 		}
 		if current.span.End = at; current.weight() > 0 {
@@ -78,7 +79,7 @@ func batchesOfStretches(recipe *Recipe, stretches []stretch) (all []batch) {
 		}
 		start := end
 		end += s.weight()
-		open = has && end/batchBytes == start/batchBytes
+		open = has && end/sorted.BatchBytes == start/sorted.BatchBytes
 	}
 	return all
 }

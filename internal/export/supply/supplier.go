@@ -31,6 +31,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/export/sorted"
+	"github.com/quarrytide/tidemark/internal/export/standing"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
@@ -48,6 +49,8 @@ type Source interface {
 	LiveNodes() []meta.Node
 	// Locate returns the range that holds a key, as far as this node knows. It may be out of date.
 	Locate(key base.Key) (meta.Range, bool)
+	// Observed returns the keys of each range that the node keeps an observer of. It reports false until the node has opened those.
+	Observed() (spans []base.Span, known bool)
 	// Sections is that of a [layout.Source].
 	Sections(ctx context.Context, at layout.Instant) ([]base.Extent, error)
 	// Pieces returns the extents that tile a section of a table, as its replicas list them.
@@ -62,7 +65,7 @@ type Config struct {
 	Metrics    *metrics.Set
 	Peers      *http.Client   // reaches the other nodes' Mux
 	Mux        *http.ServeMux // only peers may reach it
-	CacheDir   string         // emptied at the start
+	CacheDir   string         // emptied at the start, but for the standing copies
 	CacheBytes int64
 	Memory     memory.Scale
 	Logger     *slog.Logger
@@ -89,6 +92,7 @@ type Supplier struct {
 	log      *slog.Logger
 	cache    *cache.Cache // of the pieces whose home this is
 	borrowed *cache.Cache // of other homes' pieces, while clients pass through them
+	standing *standing.Files
 	peers    *peers
 	awaited  awaited
 	closed   atomic.Bool
@@ -110,8 +114,12 @@ type Supplier struct {
 
 // New returns a supplier with empty caches, and registers its handlers for peers.
 func New(cfg Config) (*Supplier, error) {
-	if err := errors.Join(os.RemoveAll(cfg.CacheDir), os.MkdirAll(cfg.CacheDir, 0o700)); err != nil {
+	if err := emptyCacheDir(cfg.CacheDir); err != nil {
 		return nil, fmt.Errorf("emptying the export cache: %w", err)
+	}
+	files, err := standing.Open(filepath.Join(cfg.CacheDir, standing.Folder), cfg.Memory, cfg.Logger)
+	if err != nil {
+		return nil, fmt.Errorf("opening the standing copies: %w", err)
 	}
 	borrowedBytes := borrowedPart(cfg.CacheBytes)
 	own, err := cache.New(filepath.Join(cfg.CacheDir, "home-"), cfg.CacheBytes-borrowedBytes, cfg.Memory, cfg.Pacer, cfg.Metrics, cfg.Logger)
@@ -141,7 +149,7 @@ func New(cfg Config) (*Supplier, error) {
 	s := &Supplier{
 		descriptions: descriptions, encoding: piece.LanesOf(render.Slots(cfg.Memory)), holding: piece.LanesOf(heldPerSlot * render.Slots(cfg.Memory)),
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
-		cache: own, borrowed: borrowed, peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
+		cache: own, borrowed: borrowed, standing: files, peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
 		calls: callLimits{self: cfg.Source.Self, slots: render.Slots(cfg.Memory), lines: map[callKind]*callLine{}}, sortingAhead: sortingSections{all: map[sortedID]bool{}},
 		sorting: newSortingLanes(cfg.Memory), measurements: measurements, directories: directories, places: places,
 	}
@@ -156,6 +164,23 @@ func New(cfg Config) (*Supplier, error) {
 	cfg.Mux.Handle("POST "+renderPath, s.peerHandler(piece.NewPool(cfg.Memory.Bytes(renderPieces)), s.renderer.Render))
 	return s, nil
 }
+
+// emptyCacheDir leaves a folder that has nothing but the standing copies.
+func emptyCacheDir(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700))
+	}
+	for _, entry := range entries {
+		if entry.Name() != standing.Folder {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+		}
+	}
+	return err
+}
+
+// Standing returns the node's standing copies.
+func (s *Supplier) Standing() *standing.Files { return s.standing }
 
 // Layouts returns what the node knows of where pieces lie.
 func (s *Supplier) Layouts() *layout.Layouts { return s.layouts }

@@ -11,15 +11,20 @@ var (
 	hostCPUDesc = prometheus.NewDesc("tidemark_machine_cpu_seconds_total",
 		"Time of all of the machine's cores: busy, idle, or stolen by the host of a virtual machine.", []string{"mode"}, nil)
 	fileBytesDesc = prometheus.NewDesc("tidemark_file_bytes",
-		"Sizes of the files in the node's folder: the store, the Raft log, and the other files, which are mostly cached pieces.",
+		"Sizes of the files in the node's folder: the store with any standing copies, the Raft log, and the other files, which are mostly cached pieces.",
 		[]string{"part"}, nil)
 )
 
 // hostCollector asks the operating system at each scrape, so its figures do not depend on the node's own accounts.
-type hostCollector struct{ folder *folder.Folder }
+type hostCollector struct {
+	folder   *folder.Folder
+	standing string
+}
 
-// Machine returns the collector of the machine's CPU time, and of the sizes of the files in a node's folder.
-func Machine(f *folder.Folder) prometheus.Collector { return hostCollector{f} }
+// Machine returns the collector of the machine's CPU time, and of the sizes of the files in a node's folder. The standing copies, which last as the rows do, count with the store.
+func Machine(f *folder.Folder, standing string) prometheus.Collector {
+	return hostCollector{f, standing}
+}
 
 func (hostCollector) Describe(descs chan<- *prometheus.Desc) {
 	descs <- hostCPUDesc
@@ -32,8 +37,9 @@ func (c hostCollector) Collect(out chan<- prometheus.Metric) {
 			out <- prometheus.MustNewConstMetric(hostCPUDesc, prometheus.CounterValue, seconds, mode)
 		}
 	}
-	sizes := host.FileBytes(c.folder.Data("store"), c.folder.Data("log"), c.folder.Dir())
+	sizes := host.FileBytes(c.standing, c.folder.Data("store"), c.folder.Data("log"), c.folder.Dir())
+	sizes[1] += sizes[0]
 	for i, part := range []string{"store", "log", "other"} {
-		out <- prometheus.MustNewConstMetric(fileBytesDesc, prometheus.GaugeValue, float64(sizes[i]), part)
+		out <- prometheus.MustNewConstMetric(fileBytesDesc, prometheus.GaugeValue, float64(sizes[1+i]), part)
 	}
 }

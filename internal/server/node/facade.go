@@ -44,6 +44,25 @@ func (n *node) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) er
 	return render.ErrNotHere
 }
 
+// Current implements [export.Source].
+func (n *node) Current(key base.Key, read func([]base.Extent, render.Rows) error) error {
+	if m := n.member.Load(); m != nil {
+		return m.rows.Current(key, read)
+	}
+	return render.ErrNotHere
+}
+
+// Observed implements [export.Source].
+func (n *node) Observed() (spans []base.Span, known bool) {
+	if n.member.Load() == nil || n.folder.Role() != meta.ExportNode {
+		return nil, false
+	}
+	for _, r := range n.host().Replicas() {
+		spans = append(spans, r.Descriptor().Span)
+	}
+	return spans, true
+}
+
 // Init implements [api.Cluster].
 func (n *node) Init(ctx context.Context, admin meta.Key) error { return n.joiner.Init(ctx, admin) }
 

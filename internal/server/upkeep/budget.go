@@ -53,8 +53,11 @@ func (b *diskBudget) balance() meta.Budget {
 
 	unflushed := db.UnflushedHistoryBytes() // first, so that a flush in between is counted twice and not missed
 	files := db.HistoryFileBytes()
-	room := min(k.CacheBytes, UsableBytes(k.ExportDiskBytes)-files-unflushed)
-	pressure := control.PressureOf(k.diskLoad())
+	load, left := k.diskLoad(), UsableBytes(k.ExportDiskBytes)-files-unflushed
+	// The standing copies may take half of what they and the cache could have, of the budget and of the disk.
+	k.Exports.SetStandingLimit(max(0, min(left, control.SpareBytes(load)+k.Exports.StandingBytes()+k.Exports.CacheBytes())/2))
+	room := min(k.CacheBytes, left-k.Exports.StandingBytes())
+	pressure := control.PressureOf(load)
 	if pressure >= control.NoCache {
 		room = 0
 	}
@@ -70,7 +73,7 @@ func (b *diskBudget) balance() meta.Budget {
 			budget = b.measure()
 		}
 	}
-	budget.Used = db.HistoryFileBytes() + k.Exports.CacheBytes()
+	budget.Used = db.HistoryFileBytes() + k.Exports.CacheBytes() + k.Exports.StandingBytes()
 	return budget
 }
 
@@ -84,7 +87,7 @@ func (b *diskBudget) measure() meta.Budget {
 func (b *diskBudget) giveCache(bytes int64) {
 	k := b.keeper
 	leave := func(forCache int64) {
-		k.Host.Store.SetHistoryLimit(k.ExportDiskBytes - k.ExportDiskBytes/budgetErrorPart - max(forCache, k.Exports.CacheBytes()))
+		k.Host.Store.SetHistoryLimit(k.ExportDiskBytes - k.ExportDiskBytes/budgetErrorPart - k.Exports.StandingBytes() - max(forCache, k.Exports.CacheBytes()))
 	}
 	leave(max(bytes, b.cacheLimit))
 	k.Exports.SetCacheLimit(bytes)

@@ -89,6 +89,7 @@ func (k *Keeper) guardDisk(view *meta.View) (evict []base.Timestamp) {
 	if pressure() < control.EvictingPins || k.Host.SpilledBytes() > 0 { // the spill is about to go
 		return nil
 	}
+	k.Exports.SetStandingLimit(0)
 	k.Exports.SetCacheLimit(0) // the budget's own loop may not have dropped the cache yet
 	size := func(r ranges.Report) int64 { return r.Bytes + r.HistoryBytes }
 	switch now := pressure(); {

@@ -25,6 +25,16 @@ func (s *Service) Scan(ts base.Timestamp, span base.Span, read func(render.Rows)
 	return err
 }
 
+// Current implements [export.Source].
+func (s *Service) Current(key base.Key, read func([]base.Extent, render.Rows) error) error {
+	err := render.ErrNotHere
+	s.cfg.Router.ReadCurrent(key, func(segments []base.Extent, rows *ranges.Reading) {
+		err = folder.ErrBadBlock // unless read returns
+		err = read(segments, rows)
+	})
+	return err
+}
+
 // catchUpTime is how long a scan waits for an observer that has yet to apply a pin, before a voter is asked instead.
 const catchUpTime = time.Second
 

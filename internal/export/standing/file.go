@@ -1,0 +1,124 @@
+// Package standing keeps a copy of a node's rows in the order that grants test, so that an instant's slices need only what has changed since.
+//
+// Each file has a few consecutive segments of one range as they stood at some moment, which need not be an instant:
+//
+//	file    = rows | index | their two directories | ledger | header | length of the header (4) | mark (8)
+//	entry   = length of stub | stub | (NDJSON's length | its checksum | CSV's length | its checksum) for each projection
+//	ledger  = (length of key | key | version (8) | CSV's length | its checksum) for each row, in key order
+//
+// The rows are a [sorted] batch, and the index is another, with an entry for each row. Each other part is one frame. Numbers are varints, or else little-endian.
+//
+// Invariants:
+//   - A row is taken for an instant's only if the replica has its key at its version then, and only if all of a piece's rows then match the write path's totals.
+//   - A file never changes, and any may be removed at any time. So none is synced, and one that cannot be read, or has another mark, is removed.
+package standing
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+)
+
+// mark ends a file. It must change with the layout of a file, a sorted batch or a row, and with the text of an export.
+const mark = "TMSTAND1"
+
+const footerBytes = 4 + len(mark)
+
+// part is one of a file's.
+type part int
+
+const (
+	rowsPart part = iota
+	indexPart
+	rowsDirectory
+	indexDirectory
+	ledgerPart
+	parts
+)
+
+// ErrGone means that a file has been removed. Its rows are then to be had from the replica.
+var ErrGone = errors.New("a file of the standing copy is gone")
+
+// OrderName returns what a [Kind] has for an order.
+func OrderName(order schema.Order) string { return fmt.Sprint(order) }
+
+// File is one that has been built. It never changes.
+type File struct {
+	Header
+	// Name is one that no other file ever has.
+	Name  string
+	path  string
+	bytes int64
+}
+
+func (h *Header) stretch(p part) patch.Stretch {
+	if p == 0 {
+		return patch.Stretch{End: h.Ends[p]}
+	}
+	return patch.Stretch{Start: h.Ends[p-1], End: h.Ends[p]}
+}
+
+// read appends the frames in some stretches of a part, and checks them.
+func (f *File) read(dst piece.Frames, p part, stretches patch.Layout) (piece.Frames, error) {
+	file, err := os.Open(f.path)
+	if err != nil {
+		return dst, err
+	}
+	defer file.Close()
+	had := len(dst)
+	dst = slices.Grow(dst, int(stretches.Len()))
+	for _, s := range stretches {
+		at := len(dst)
+		dst = dst[:at+int(s.End-s.Start)]
+		if _, err := file.ReadAt(dst[at:], f.stretch(p).Start+s.Start); err != nil {
+			return dst[:had], err
+		}
+	}
+	return dst, dst[had:].Check(dst[had:].PlainLen())
+}
+
+// readWhole returns what a part of one frame holds.
+func (f *File) readWhole(p part) ([]byte, error) {
+	s := f.stretch(p)
+	frames, err := f.read(nil, p, patch.Layout{{End: s.End - s.Start}})
+	if err != nil || len(frames) == 0 {
+		return nil, err
+	}
+	held, _, _ := frames.Cut()
+	return held, nil
+}
+
+// readHeader returns the header of a file that has so many bytes.
+func readHeader(file io.ReaderAt, bytes int64) (h Header, _ error) {
+	var footer [footerBytes]byte
+	end := bytes - int64(footerBytes)
+	if _, err := file.ReadAt(footer[:], end); err != nil {
+		return h, err
+	}
+	start := end - int64(binary.LittleEndian.Uint32(footer[:]))
+	if string(footer[4:]) != mark || start < 0 || start == end {
+		return h, piece.ErrDamaged
+	}
+	frames := make(piece.Frames, end-start)
+	if _, err := file.ReadAt(frames, start); err != nil {
+		return h, err
+	}
+	if err := frames.Check(frames.PlainLen()); err != nil {
+		return h, err
+	}
+	encoded, _, _ := frames.Cut()
+	if _, err := h.UnmarshalMsg(encoded); err != nil {
+		return h, err
+	}
+	if len(h.Ends) != int(parts) || h.Ends[0] < 0 || !slices.IsSorted(h.Ends) || h.Ends[parts-1] != start {
+		return h, piece.ErrDamaged
+	}
+	return h, nil
+}
