@@ -367,3 +367,9 @@ func (n *liveNode) Scan(ts base.Timestamp, span base.Span, read func(render.Rows
 		return read(in.Read(view, span))
 	})
 }
+
+func (n *liveNode) Observed() ([]base.Span, bool) { return nil, true }
+
+func (n *liveNode) Current(base.Key, func([]base.Extent, render.Rows) error) error {
+	return render.ErrNotHere
+}

@@ -2,6 +2,7 @@ package standing
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -93,6 +94,12 @@ func TestAnIndexHasEachRowsTotalsByEachProjection(t *testing.T) {
 		}))
 		must.Equal(t, fmt.Sprint("totals by ", f.Projections[i]), got, want)
 	}
+}
+
+// A file that an earlier release has left must be read as it was meant, or not at all.
+func TestTheMarkChangesWithTheLayout(t *testing.T) {
+	_, data := build(planOf(where("tenant"), where("tenant", "id", "region")), 0, 1)
+	must.Equal(t, "the file", fmt.Sprintf("%s %.8x", mark, sha256.Sum256(data)), "TMSTAND1 0f938bcd427b7bde")
 }
 
 func TestEveryDamagedByteIsFound(t *testing.T) {
