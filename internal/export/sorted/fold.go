@@ -13,12 +13,12 @@ type Fold struct {
 	inherited bitmap // by number at the instant
 }
 
-// Renumber returns the number that a row of the standing batch has at the instant, unless it has been replaced or deleted.
-func (f Fold) Renumber(standing int64) (_ int64, kept bool) {
+// keptBefore returns how many kept rows precede a row of the standing batch, unless that has been replaced or deleted.
+func (f Fold) keptBefore(standing int64) (_ int64, kept bool) {
 	if !f.kept.has(standing) {
 		return 0, false
 	}
-	return f.inherited.nth(f.kept.before(standing)), true
+	return f.kept.before(standing), true
 }
 
 // Bounds turns bounds on the instant's numbers into bounds on the standing batch's.

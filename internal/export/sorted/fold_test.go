@@ -3,6 +3,7 @@ package sorted
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
@@ -54,7 +55,8 @@ func TestAFoldGivesTheInstantsRowsInKeyOrder(t *testing.T) {
 		to := from + random.Int64N(300)
 		first, end := fold.Bounds(from, to)
 		for old := range int64(standing.Len()) {
-			if number, kept := fold.Renumber(old); kept && (from <= number && number < to) != (first <= old && old < end) {
+			number := int64(slices.Index(want, fmt.Sprint("old ", old)))
+			if number >= 0 && (from <= number && number < to) != (first <= old && old < end) {
 				t.Fatalf("seed %d: row %d becomes %d, but %d to %d gives %d to %d", seed, old, number, from, to, first, end)
 			}
 		}

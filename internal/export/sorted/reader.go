@@ -38,12 +38,12 @@ func (r *Reader) Read(own, standing Bins, fold Fold) error {
 	if err := r.own.read(own, func(number int64) (int64, bool) { return number, true }); err != nil {
 		return err
 	}
-	if err := r.standing.read(standing, fold.Renumber); err != nil {
+	if err := r.standing.read(standing, fold.keptBefore); err != nil {
 		return err
 	}
 	for a, b := r.own.kept, r.standing.kept; len(a)+len(b) > 0; {
 		var err error
-		if len(b) == 0 || len(a) > 0 && a[0].number < b[0].number {
+		if len(b) == 0 || len(a) > 0 && fold.inherited.before(a[0].number) <= b[0].number {
 			a, err = a[1:], own.Yield(a[0].row)
 		} else {
 			b, err = b[1:], standing.Yield(b[0].row)

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/sorted"
 	"github.com/quarrytide/tidemark/internal/export/standing"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // keptMeasurements bounds the answers that a node remembers. Most are a few hundred bytes. They
@@ -33,6 +34,9 @@ type measurementID struct {
 // FurtherBytes is how much of a recipe's rows an answer may have, and still go on to a further section.
 // A small slice has a few kilobytes in each, which take far less time than a request does.
 const FurtherBytes = 2 << 20
+
+// indexedRanks is how many ranks earlier a slice is measured from an index. That takes about a sixteenth of the time of making its pieces.
+const indexedRanks = 4
 
 var errNotSorted = errors.New("the section has yet to be sorted")
 
@@ -84,6 +88,9 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, at *desk, ma
 			return res, errNotSorted
 		}
 		s.sortAhead(ctx, req)
+	}
+	if req.Measure && !slices.ContainsFunc(batches, func(b batch) bool { return !b.isIndexed(recipe) }) {
+		ctx = wait.WithRank(ctx, max(wait.RankIn(ctx), indexedRanks)-indexedRanks)
 	}
 	table, measuring := recipe.Table(), s.pacer.NewMeter(pace.Measuring)
 	var to taker
@@ -139,6 +146,11 @@ func (b batch) id(ts base.Timestamp, recipe *Recipe) sortedID {
 		id.onto = b.onto.Name
 	}
 	return id
+}
+
+// isIndexed reports whether the standing copy has the totals of a recipe's rows, apart from those that have changed.
+func (b batch) isIndexed(recipe *Recipe) bool {
+	return b.onto != nil && slices.Contains(b.onto.Projections, recipe.projection)
 }
 
 func (b batch) pieces(yield func(base.Extent) bool) {

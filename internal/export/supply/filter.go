@@ -73,7 +73,7 @@ func (s *Supplier) filterBatch(ctx context.Context, req piece.Request, recipe *R
 	inherited := sorted.Bins{Keep: keep, Yield: project}
 	if from.onto != nil {
 		projection := slices.Index(from.onto.Projections, recipe.projection)
-		query := standing.Query{SortKeys: recipe.sortKeys, Entries: to.measured != nil && projection >= 0}
+		query := standing.Query{SortKeys: recipe.sortKeys, Entries: to.measured != nil && from.isIndexed(recipe)}
 		query.From, query.To = fold.Bounds(from.numbers(asked))
 		if inherited.Frames, err = s.standingBins(ctx, from.onto, query); err != nil {
 			return err

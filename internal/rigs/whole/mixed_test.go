@@ -153,6 +153,7 @@ func (m *mixture) grant() {
 	had, earlier := m.hasGrant, m.granted
 	m.hasGrant, m.granted = true, slices.DeleteFunc(slices.Clone(m.table.columns), func(modelColumn) bool { return m.Rand.IntN(4) == 0 })
 	grant := client.Grant{Table: mixedTable, Columns: []string{"id", "n"}}
+	grant.Where = []client.Condition{{Column: "n", Op: ">=", Value: []byte("0")}} // which every row meets, and which calls for a standing copy
 	for _, c := range m.granted {
 		grant.Columns = append(grant.Columns, c.name)
 	}

@@ -224,7 +224,7 @@ func TestAStandingCopySurvivesARestartAndIsMadeAgainIfItIsDamaged(t *testing.T) 
 	})
 }
 
-func TestAStandingCopyGoesWithItsColumnItsGrantsOrItsTable(t *testing.T) {
+func TestAStandingCopyGoesWithItsColumnItsGrantsItsTableOrItsNodesData(t *testing.T) {
 	for name, end := range map[string]func(*tenanted){
 		"column": func(s *tenanted) {
 			s.snapshot() // which still has the column
@@ -234,6 +234,11 @@ func TestAStandingCopyGoesWithItsColumnItsGrantsOrItsTable(t *testing.T) {
 		"grants": func(s *tenanted) {
 			must.Do(s.admin.DeleteKey(s.ctx, "tenant0"))
 			must.Do(s.admin.DeleteKey(s.ctx, "tenant1"))
+		},
+		"data": func(s *tenanted) {
+			s.Export[0].Kill()
+			s.Export[0].Wipe()
+			s.Export[0].Start()
 		},
 		"table": func(s *tenanted) { must.Do(s.admin.DeleteTable(s.ctx, "tenanted")) },
 	} {

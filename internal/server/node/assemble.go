@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/export"
+	"github.com/quarrytide/tidemark/internal/export/standing"
 	"github.com/quarrytide/tidemark/internal/server/api"
 	"github.com/quarrytide/tidemark/internal/server/node/catalog"
 	"github.com/quarrytide/tidemark/internal/server/node/clustertime"
@@ -63,6 +65,11 @@ func (n *node) assemble() (err error) {
 	if err := n.FS.RemoveAll(filepath.Join(n.Dir, "checkpoints")); err != nil {
 		return err
 	}
+	if n.folder.Identity().Node == 0 { // any standing copies are of data that has been set aside
+		if err := os.RemoveAll(n.standingDir()); err != nil {
+			return err
+		}
+	}
 	var held int64
 	if n.folder.Role() == meta.ExportNode {
 		held = n.Memory.Spare()
@@ -74,6 +81,8 @@ func (n *node) assemble() (err error) {
 	})
 	return err
 }
+
+func (n *node) standingDir() string { return filepath.Join(n.CacheDir, standing.Folder) }
 
 // assembleMembership makes the parts by which the node becomes a member, and stays one.
 func (n *node) assembleMembership() {

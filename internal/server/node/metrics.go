@@ -1,18 +1,15 @@
 package node
 
 import (
-	"path/filepath"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/quarrytide/tidemark/internal/export/standing"
 	"github.com/quarrytide/tidemark/internal/server/monitoring"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 // registerMetrics adds the figures of the layers below the HTTP interface.
 func (n *node) registerMetrics(m *member) {
-	n.metrics.MustRegister(monitoring.Machine(n.folder, filepath.Join(n.CacheDir, standing.Folder)))
+	n.metrics.MustRegister(monitoring.Machine(n.folder, n.standingDir()))
 	with := promauto.With(n.metrics)
 	counter := func(name, help string, value func() uint64) {
 		with.NewCounterFunc(prometheus.CounterOpts{Namespace: "tidemark", Name: name, Help: help}, func() float64 { return float64(value()) })
