@@ -41,6 +41,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
+	"github.com/quarrytide/tidemark/internal/export/standing"
 	"github.com/quarrytide/tidemark/internal/export/supply"
 	"github.com/quarrytide/tidemark/internal/system/contain"
 	"github.com/quarrytide/tidemark/internal/system/memory"
@@ -197,6 +198,11 @@ func (s *Service) StandingBytes() int64 { return s.supplier.Standing().Bytes() }
 
 // SetStandingLimit bounds that, and removes files until the rest fit.
 func (s *Service) SetStandingLimit(bytes int64) { s.supplier.Standing().SetLimit(bytes) }
+
+// DropStanding removes the standing copies.
+func (s *Service) DropStanding() {
+	s.supplier.Standing().Retain(func(*standing.File) bool { return false })
+}
 
 // CacheTooSmall reports whether pieces are being rendered again for want of disk.
 func (s *Service) CacheTooSmall() bool { return s.supplier.Caches()[0].TooSmall() }

@@ -71,7 +71,9 @@ func add(s *Files, p *Plan, from, to int) error {
 	})
 }
 
-func open(dir string) *Files { return must.Get(Open(dir, memory.Scale{}, slog.New(slog.DiscardHandler))) }
+func open(dir string) *Files {
+	return must.Get(Open(dir, memory.Scale{}, slog.New(slog.DiscardHandler)))
+}
 
 func TestAnIndexHasEachRowsTotalsByEachProjection(t *testing.T) {
 	dir, p := t.TempDir(), planOf(where("tenant"), where("tenant", "id", "region"))

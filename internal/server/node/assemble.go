@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -64,11 +63,6 @@ func (n *node) assemble() (err error) {
 	// Disk format 1 may have left hard links here, which would keep deleted files on the disk.
 	if err := n.FS.RemoveAll(filepath.Join(n.Dir, "checkpoints")); err != nil {
 		return err
-	}
-	if n.folder.Identity().Node == 0 { // any standing copies are of data that has been set aside
-		if err := os.RemoveAll(n.standingDir()); err != nil {
-			return err
-		}
 	}
 	var held int64
 	if n.folder.Role() == meta.ExportNode {
