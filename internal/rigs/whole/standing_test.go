@@ -238,6 +238,7 @@ func TestAStandingCopyGoesWithItsColumnItsGrantsItsTableOrItsNodesData(t *testin
 		"data": func(s *tenanted) {
 			s.Export[0].Kill()
 			s.Export[0].Wipe()
+			s.Isolate(s.Export[0]) // so that it learns nothing of its tables
 			s.Export[0].Start()
 		},
 		"table": func(s *tenanted) { must.Do(s.admin.DeleteTable(s.ctx, "tenanted")) },
@@ -250,6 +251,7 @@ func TestAStandingCopyGoesWithItsColumnItsGrantsItsTableOrItsNodesData(t *testin
 				if len(before) == 0 || slices.ContainsFunc(s.files(), func(path string) bool { return slices.Contains(before, path) }) {
 					s.Fatalf("of the files %v, there are now %v", before, s.files())
 				}
+				s.Mend()
 				for _, left := range must.Get(s.admin.Snapshots(s.ctx)) {
 					must.Do(s.admin.DeleteSnapshot(s.ctx, left.Name))
 				}

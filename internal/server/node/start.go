@@ -41,6 +41,7 @@ func (n *node) becomeMember(ctx context.Context) (*member, error) {
 		}
 	}
 	if err == nil && n.folder.Identity().Node == 0 {
+		n.exports.DropStanding() // which would be of data that is gone, or has been set aside
 		err = n.joiner.Join(ctx)
 	}
 	if err == nil {
