@@ -172,6 +172,13 @@ func (s *tenanted) files() (paths []string) {
 	return paths
 }
 
+// stillHasAny goes by the files' names, since a restart moves them.
+func (s *tenanted) stillHasAny(paths []string) bool {
+	return slices.ContainsFunc(s.files(), func(path string) bool {
+		return slices.ContainsFunc(paths, func(earlier string) bool { return filepath.Base(earlier) == filepath.Base(path) })
+	})
+}
+
 func TestSlicesTakeOnlyTheirChangesFromTheStore(t *testing.T) {
 	runTenanted(t, Options{Storage: 3, Export: 2}, func(s *tenanted) {
 		s.mustFold(s.snapshot())
@@ -186,7 +193,7 @@ func TestSlicesTakeOnlyTheirChangesFromTheStore(t *testing.T) {
 		before, check := s.files(), s.snapshot()
 		s.write(tenantIDs)
 		time.Sleep(time.Minute)
-		if slices.ContainsFunc(s.files(), func(path string) bool { return slices.Contains(before, path) }) {
+		if s.stillHasAny(before) {
 			s.Fatalf("a file has outlived all of its rows")
 		}
 		check(func() {})
@@ -248,7 +255,7 @@ func TestAStandingCopyGoesWithItsColumnItsGrantsItsTableOrItsNodesData(t *testin
 				before := s.files()
 				end(s)
 				time.Sleep(10 * time.Second)
-				if len(before) == 0 || slices.ContainsFunc(s.files(), func(path string) bool { return slices.Contains(before, path) }) {
+				if len(before) == 0 || s.stillHasAny(before) {
 					s.Fatalf("of the files %v, there are now %v", before, s.files())
 				}
 				s.Mend()
