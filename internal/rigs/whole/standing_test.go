@@ -146,7 +146,8 @@ func (s *tenanted) figure(name string) (sum float64) {
 	for _, m := range s.Export {
 		req := must.Get(http.NewRequest(http.MethodGet, m.URL()+"/metrics", nil))
 		req.Header.Set("Authorization", "Bearer "+s.key)
-		resp := must.Get((&http.Transport{DialContext: s.outside.dial, DisableKeepAlives: true}).RoundTrip(req))
+		resp, err := (&http.Transport{DialContext: s.outside.dial, DisableKeepAlives: true}).RoundTrip(req)
+		s.check(err)
 		text := must.Get(io.ReadAll(resp.Body))
 		resp.Body.Close()
 		sum += must.Get(strconv.ParseFloat(string(regexp.MustCompile(`(?m)^tidemark_export_` + name + ` (.*)$`).FindSubmatch(text)[1]), 64))
