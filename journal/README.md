@@ -38,6 +38,7 @@ Some entries keep words that the code and the manual no longer use.
 | [settlement-night](settlement-night.md) | Judging hundreds of unequal partners, and the loss of a zone | The precedence of sorts, by [settlement-speed](settlement-speed.md) |
 | [settlement-speed](settlement-speed.md) | Serving the shortest export first, and what else that night waits for | How sections are asked for, and the rank of a sort, by [sorting-first](sorting-first.md) |
 | [sorting-first](sorting-first.md) | Letting homes sort ahead, and what slices still wait for | |
+| [standing-copy](standing-copy.md) | Sorting and measuring slices' rows before the instant | |
 | [checking-copies](checking-copies.md) | Checking forty copies without keeping one | |
 | [common-mistakes](common-mistakes.md) | Mistakes that such systems are prone to, and the test against each | |
 | [simulation](simulation.md) | Running the protocols in virtual time, and the bugs that this found | |
