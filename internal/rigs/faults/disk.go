@@ -50,6 +50,7 @@ func Restore(dir, backup string) error {
 // The files that [Corrupt] can damage.
 const (
 	StoreFiles = "data/store/*.sst"
+	RunFiles   = "data/store/runs/*"
 	LogFiles   = "data/log/*"
 )
 

@@ -57,7 +57,7 @@ var storageKinds = []kind{
 	{name: "old-copy-running", strike: (*nemesis).oldCopyRunning},
 	{name: "old-disk-image", strike: (*nemesis).oldDiskImage},
 	{name: "old-image-unwitnessed", strike: (*nemesis).oldImageUnwitnessed},
-	{name: "corrupt-store", strike: corrupt(StoreFiles)},
+	{name: "corrupt-store", strike: corrupt(StoreFiles, RunFiles)},
 	{name: "corrupt-log", strike: corrupt(LogFiles)},
 	{name: fullDisk, strike: (*nemesis).fillDisk},
 	{name: "add-and-drain", strike: (*nemesis).addAndDrain, removes: true},
@@ -246,10 +246,15 @@ func (n *nemesis) goBack(ctx context.Context, b *injection) error {
 // corrupt damages files, and restarts the node so that it cannot answer from memory. Damage to a
 // block that nobody reads stays hidden, and with the next fault would make two lost stores. So if the
 // node has not given up its data after a while, it gets a new disk.
-func corrupt(pattern string) func(*nemesis, context.Context, *injection) error {
+func corrupt(patterns ...string) func(*nemesis, context.Context, *injection) error {
 	return func(n *nemesis, ctx context.Context, b *injection) error {
 		b.node.Kill()
-		files, err := Corrupt(b.node.Dir, pattern, b.Rand)
+		var files int
+		var err error
+		for _, pattern := range patterns {
+			more, failure := Corrupt(b.node.Dir, pattern, b.Rand)
+			files, err = files+more, errors.Join(err, failure)
+		}
 		if err := errors.Join(err, b.node.Start()); err != nil {
 			return err
 		}

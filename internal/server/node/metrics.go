@@ -28,7 +28,7 @@ func (n *node) registerMetrics(m *member) {
 	gauge("log_bytes", "Size of the Raft log.", m.host.Log.Size)
 	gauge("spill_bytes", "Entries that are kept beyond the log, for nodes that are away.", m.host.SpilledBytes)
 	gauge("replicas", "Replicas on this node.", func() int64 { return int64(len(m.host.Replicas())) })
-	gauge("store_bytes", "Size of the store on disk.", func() int64 { return int64(m.host.Store.Metrics().DiskSpaceUsage()) })
+	gauge("store_bytes", "Size of the store on disk.", func() int64 { return m.host.Store.UsedBytes() })
 	gauge("store_history_bytes", "The part of the store that is old versions, freed or not.", func() int64 { return m.host.Store.DiskBytes(statemachine.HistorySpace[0]) })
 	gauge("store_compactions", "Compactions that are running.", func() int64 { return m.host.Store.Metrics().Compact.NumInProgress })
 	gauge("store_read_amplification", "Files that a point read may have to look in.", func() int64 { return int64(m.host.Store.Metrics().ReadAmp()) })

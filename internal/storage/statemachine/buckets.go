@@ -18,6 +18,9 @@ func BucketOf(key string) (prefix string, ok bool) {
 	return key[:n], true
 }
 
+// WholeBucket returns the keys of a bucket. A row key begins with its table's id, and no id begins with so high a byte.
+func WholeBucket(prefix string) Interval { return Interval{Start: prefix, End: prefix + "\xff"} }
+
 // Releaser is a [Store] that can delete what many machines have released in one step.
 type Releaser interface {
 	Release(in Interval)

@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// Overlaps reports whether two intervals have a key in common, provided that neither is empty.
+func (in Interval) Overlaps(other Interval) bool { return in.Start < other.End && other.Start < in.End }
+
 // Without returns the parts of some intervals that lie in none of some others.
 func Without(intervals, others []Interval) (rest []Interval) {
 	others = slices.SortedFunc(slices.Values(others), byStart)

@@ -151,7 +151,7 @@ func (s *Store) editOutdated(edit func([]statemachine.Interval) []statemachine.I
 // read opens an archive as a store that can only read its files. The caller holds s.archive, since Pebble opens a folder only once at a time.
 // It passes over one that is damaged, as over a bad block.
 func (k archive) read(s *Store, use func(*Store)) (err error) {
-	old := &Store{cfg: s.cfg, options: s.options}
+	old := &Store{cfg: s.cfg, options: s.options, runs: s.runs}
 	old.cfg.Dir = k.dir
 	if err = k.fillManifest(s.cfg.Dir); err == nil { // an earlier release may have made it
 		old.db, err = pebble.Open(k.dir, &pebble.Options{FS: k.fs, ReadOnly: true, DisableTableStats: true, Logger: logger{s.cfg}})

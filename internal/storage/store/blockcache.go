@@ -19,7 +19,7 @@ const (
 )
 
 // blockCacheBytes returns Pebble's part of the store's memory. Memtables count against it. There are two of them, or three while they
-// fill fast, as with history. If those left no room for blocks, each read would load a filter and an index from every sublevel.
+// fill fast. If those left no room for blocks, each read would load a filter and an index from every sublevel.
 func blockCacheBytes(memory, memTable int64) int64 {
 	return max(2*memTable+memory/8, 3*memTable+memory/16)
 }

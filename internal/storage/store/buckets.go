@@ -14,11 +14,6 @@ import (
 // 820 MiB in buckets that share files, and that bounds what any release makes the store rewrite.
 const largeBucketPart = 64
 
-// wholeBucket returns the keys of a bucket. A row key begins with its table's id, and no id begins with so high a byte.
-func wholeBucket(prefix string) statemachine.Interval {
-	return statemachine.Interval{Start: prefix, End: prefix + "\xff"}
-}
-
 // bucketSizes knows which buckets of the common shelf are large enough for files of their own, which are unlinked unread when the bucket ends.
 // It affects only where files end, so it need not be exact.
 type bucketSizes struct {
@@ -72,13 +67,13 @@ func (b *bucketSizes) fileEnd(start string) string {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	end := spaceOf(start[0]).End
-	switch i := sort.Search(len(b.large), func(i int) bool { return start < wholeBucket(b.large[i]).End }); {
+	switch i := sort.Search(len(b.large), func(i int) bool { return start < statemachine.WholeBucket(b.large[i]).End }); {
 	case i == len(b.large):
 		return end
 	case start < b.large[i]:
 		return min(end, b.large[i])
 	default:
-		return wholeBucket(b.large[i]).End
+		return statemachine.WholeBucket(b.large[i]).End
 	}
 }
 
@@ -109,7 +104,7 @@ func (s *Store) forgetEmptyBuckets() {
 	view := s.View()
 	defer view.Close()
 	for _, prefix := range all {
-		if in := wholeBucket(prefix); view.firstKey(in) == in.End {
+		if in := statemachine.WholeBucket(prefix); view.firstKey(in) == in.End {
 			b.forget(prefix)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store/runs"
 )
 
 // Buffer is one replica's [statemachine.Store]. It holds writes in memory until Commit, so that a hot
@@ -17,6 +18,7 @@ import (
 type Buffer struct {
 	store  *Store
 	cursor cursor
+	runs   *runs.Writer
 
 	mu      sync.RWMutex // held by the owner only to change the next two fields
 	writes  map[string]write
@@ -42,7 +44,7 @@ type write struct {
 
 // NewBuffer returns an empty buffer.
 func (s *Store) NewBuffer() *Buffer {
-	return &Buffer{store: s, cursor: cursor{store: s}, writes: map[string]write{}}
+	return &Buffer{store: s, cursor: cursor{store: s}, runs: s.runs.NewWriter(), writes: map[string]write{}}
 }
 
 // Get implements [statemachine.Store].
@@ -240,6 +242,7 @@ func (b *Buffer) Commit() {
 		s.check(batch.DeleteRange([]byte(in.Start), []byte(in.End), nil))
 	}
 	writes := b.sorted(func(string) bool { return true })
+	moved := b.moveToRuns(writes)
 	if b.history > 0 {
 		s.buckets.addWrites(writes)
 	}
@@ -255,13 +258,16 @@ func (b *Buffer) Commit() {
 	}
 	s.markShreds(batch, b.shredded)
 	s.commitWithSpares(batch, deleted, writes)
+	b.runs.Committed()
 	s.committed(deleted, writes)
 	s.written.Add(int64(b.bytes))
+	s.unlinker.noteWrites(writes)
 	s.reclaimer.note(deleted)
 	s.reclaimer.shred(b.shredded)
 	s.sweeper.note(marked)
 	if b.history > 0 {
-		s.unflushed.commit(committedHistory{s.nextSeqNum() - 1, b.history})
+		s.unflushed.leave(moved)
+		s.unflushed.commit(committedHistory{s.nextSeqNum() - 1, b.history - moved})
 	}
 
 	b.rowOrder, b.shredded = rowOrder{}, nil

@@ -73,13 +73,6 @@ func (l *compactionGate) favor(intervals []statemachine.Interval) {
 	l.rank()
 }
 
-// favors reports whether the reclaimer is waiting for compactions.
-func (l *compactionGate) favors() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.desired) > 0
-}
-
 func (l *compactionGate) rank() {
 	for i := range l.jobs {
 		j := &l.jobs[i]

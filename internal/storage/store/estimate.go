@@ -9,10 +9,15 @@ import (
 )
 
 // DiskBytes estimates how much of the store's files one kind of record takes, deleted ones included.
-func (s *Store) DiskBytes(space byte) int64 { return s.estimate(spaceOf(space)) }
+func (s *Store) DiskBytes(space byte) int64 { return s.FileBytes(spaceOf(space)) }
 
-// FileBytes is [Store.DiskBytes] for an interval.
-func (s *Store) FileBytes(in statemachine.Interval) int64 { return s.estimate(in) }
+// FileBytes is [Store.DiskBytes] for an interval. It counts the whole of each file of runs that may have one of its keys.
+func (s *Store) FileBytes(in statemachine.Interval) int64 {
+	return s.estimate(in) + s.runs.BytesWithin(in)
+}
+
+// UsedBytes returns the size of all the store's files, with those that are being written or deleted.
+func (s *Store) UsedBytes() int64 { return int64(s.db.Metrics().DiskSpaceUsage()) + s.runs.Bytes() }
 
 // mostEstimates bounds how many are remembered.
 const mostEstimates = 1 << 14

@@ -12,6 +12,7 @@ package store
 //     a note that is a bitmap of places, and the cells at those.
 //   - The same with a layer, from 1 to 4, in place of the oldest pin's first byte: Cells that were cold until a write changed them,
 //     with the timestamp from which they were. They are like an undo record, after 0x82. After 0x83, they are all but the bitmap's.
+//   - Either of those on the common shelf, from version 6: A pointer to such a value, which package runs describes. Its first byte is 0xfe.
 //   - h, the common shelf (12), newest pin (8), oldest pin (8): A mark that the bucket waits for a sweep.
 //   - i, epoch (4), row key, digest of the request: The outcome of a transaction that may be repeated, once in each of its tables.
 //     Kept for 12 to 24 minutes of the cluster's time. Format 3 kept those of undated requests for a day, and set the epoch's
@@ -53,7 +54,7 @@ package store
 // replica's saved state lists, so a replica that lags keeps only its own part.
 //
 // The store's folder has these files besides Pebble's. The name of the empty file synced-M-N says that manifest M has been synced up
-// to byte N. A file whose name ends in .sst.rewritten replaces one with a bad block at the next start. The folder import is emptied
+// to byte N. A file whose name ends in .sst.rewritten replaces one with a bad block at the next start. The folder runs has the values that pointers stand for. The folder import is emptied
 // at each start. The folder before-salvage links to the store's files as they were before a lost state was restored, while some
 // replica is still missing. A later loss makes before-salvage-2, and so on. The file outdated in each lists, as a Go gob, the keys
 // that a replica has had since. A recovery takes each row as a replica last had it. The file marks has the payload of a record of the

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store/runs"
 )
 
 // Frozen looks records up as they were at one moment. A [View] reads every file that may have a key, but
@@ -15,16 +16,25 @@ import (
 type Frozen struct {
 	store    *Store
 	snapshot *pebble.Snapshot
+	runs     *runs.Reader
 }
 
 // Freeze keeps compactions from dropping what is replaced until the result is closed.
-func (s *Store) Freeze() *Frozen { return &Frozen{s, s.db.NewSnapshot()} }
+func (s *Store) Freeze() *Frozen {
+	reader := s.runs.NewReader()
+	snapshot := s.db.NewSnapshot()
+	reader.Fix()
+	return &Frozen{s, snapshot, reader}
+}
 
 // Get returns a record or nil. It fails only for a bad block of a store that is known to be damaged.
 func (f *Frozen) Get(key string) ([]byte, error) { return f.store.tryLoadFrom(f.snapshot, key) }
 
 // Close releases it.
-func (f *Frozen) Close() { f.store.check(f.snapshot.Close()) }
+func (f *Frozen) Close() {
+	f.store.check(f.snapshot.Close())
+	f.runs.Close()
+}
 
 // FrozenFiles is a [Frozen] that can also read on past a bad block. It is not safe for concurrent use.
 type FrozenFiles struct {

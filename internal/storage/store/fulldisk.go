@@ -18,6 +18,7 @@ const (
 	crampedFor = 30 * time.Second
 
 	compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
+	flushWrites      vfs.DiskWriteCategory = "pebble-memtable-flush"
 )
 
 // shortage is what the store has found out about a full disk.

@@ -84,6 +84,11 @@ func (fs countedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return fs.watch(fs.FS.Create(name, category))
 }
 
+func (fs countedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	defer fs.writes.begin().end()
+	return fs.watch(fs.FS.OpenReadWrite(name, category, opts...))
+}
+
 func (fs countedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs countedFS) watch(file vfs.File, err error) (vfs.File, error) {
@@ -111,6 +116,11 @@ func (f *countedFile) Prefetch(offset, length int64) error {
 func (f *countedFile) Write(p []byte) (int, error) {
 	defer f.writes.begin().end()
 	return f.File.Write(p)
+}
+
+func (f *countedFile) WriteAt(p []byte, offset int64) (int, error) {
+	defer f.writes.begin().end()
+	return f.File.WriteAt(p, offset)
 }
 
 func (f *countedFile) Sync() error {

@@ -15,9 +15,12 @@ const heldSpaces = statemachine.HistorySpace + statemachine.PieceSpace
 func isHeld(key string) bool { return strings.IndexByte(heldSpaces, key[0]) >= 0 }
 
 // HistoryFileBytes returns how much of the store's files is old versions and lists of pieces, deleted ones included.
-func (s *Store) HistoryFileBytes() (bytes int64) {
+func (s *Store) HistoryFileBytes() int64 { return s.heldTableBytes() + s.runs.Bytes() }
+
+// heldTableBytes returns the part of that which is in the database.
+func (s *Store) heldTableBytes() (bytes int64) {
 	for _, space := range []byte(heldSpaces) {
-		bytes += s.DiskBytes(space)
+		bytes += s.estimate(spaceOf(space))
 	}
 	return bytes
 }
@@ -25,7 +28,8 @@ func (s *Store) HistoryFileBytes() (bytes int64) {
 // DeletedHistoryBytes returns the part of [Store.HistoryFileBytes] that has been deleted, and has yet to be given back.
 // It looks at the files once for each such deletion.
 func (s *Store) DeletedHistoryBytes() int64 {
-	return s.covered(slices.DeleteFunc(slices.Concat(s.reclaimer.outstanding()), func(d deletion) bool { return !isHeld(d.Start) }))
+	deleted := slices.DeleteFunc(slices.Concat(s.reclaimer.outstanding()), func(d deletion) bool { return !isHeld(d.Start) })
+	return s.covered(deleted) + s.leavingRunBytes()
 }
 
 // UnflushedHistoryBytes returns the size of the history in buffers and memtables, before compression.
@@ -39,7 +43,7 @@ func (s *Store) SetTight(tight bool) {
 	}
 }
 
-// unflushed counts history from when it is set in a buffer until a flush has passed its batch.
+// unflushed counts history from when it is set in a buffer until a flush has passed its batch, or until it is in a run.
 type unflushed struct {
 	bytes    atomic.Int64
 	admitted atomic.Int64 // the part that has left its buffer, or is about to
@@ -51,6 +55,12 @@ type unflushed struct {
 type committedHistory struct {
 	lastSeqNum uint64
 	bytes      int64
+}
+
+// leave takes admitted history off the count.
+func (u *unflushed) leave(bytes int64) {
+	u.bytes.Add(-bytes)
+	u.admitted.Add(-bytes)
 }
 
 func (u *unflushed) commit(batch committedHistory) {
@@ -67,8 +77,7 @@ func (u *unflushed) after(flushed uint64) int64 {
 		if batch.lastSeqNum > flushed {
 			return false
 		}
-		u.bytes.Add(-batch.bytes)
-		u.admitted.Add(-batch.bytes)
+		u.leave(batch.bytes)
 		return true
 	})
 	return u.bytes.Load()

@@ -30,7 +30,8 @@ func (s *Store) load(key string) []byte {
 
 func (s *Store) tryLoad(key string) ([]byte, error) { return s.tryLoadFrom(s.db, key) }
 
-func (s *Store) tryLoadFrom(db pebble.Reader, key string) ([]byte, error) {
+// tryLoadStored returns a record as the database has it.
+func (s *Store) tryLoadStored(db pebble.Reader, key string) ([]byte, error) {
 	value, closer, err := db.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil

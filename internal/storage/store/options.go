@@ -85,7 +85,6 @@ func options(cfg Config, unit int64, pacer *pacer, buckets *bucketSizes) *pebble
 	}
 	o.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	setReadahead(o.Local.ReadaheadConfig, false)
-	o.Experimental.CompactionScheduler = &pacer.scheduler
 	o.Experimental.ReadSamplingMultiplier = -1 // scans must not set off compactions
 	o.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 		if len(start) == 0 {

@@ -3,11 +3,8 @@ package store
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -41,9 +38,7 @@ type pacer struct {
 	tight          atomic.Bool  // see [Store.SetTight]
 	overdue        atomic.Bool  // giving back deleted records is
 	deep           atomic.Bool  // level 0 is, so commits wait
-	singly         atomic.Bool  // compactions write one at a time, even without rests
 	compactionGate compactionGate
-	scheduler      scheduler
 
 	shortage      shortage
 	reads, writes diskCalls
@@ -52,28 +47,17 @@ type pacer struct {
 // pressure is what decides the pace.
 type pressure struct {
 	asked     bool
-	filling   bool // the memtables, and fast
+	filling   bool // the memtables or the runs, and fast
 	memTables int  // how many full ones' worth of memory they have
 	diskShort bool
 	sublevels int
-	leeway    int  // in sublevels
-	wanted    bool // some compaction is, whatever the depth of level 0
 }
-
-// depth returns the sublevels by which the pace goes.
-func (p pressure) depth() int { return p.sublevels - p.leeway }
-
-// singly reports whether compactions must take turns, since history has added to their work and they are keeping up.
-func (p pressure) singly() bool { return p.leeway > 0 && p.careful() && p.depth() < busySublevels }
-
-// putOff reports whether no compaction should begin, since only history can have made one due.
-func (p pressure) putOff() bool { return p.singly() && !p.wanted && p.depth() < dueSublevels }
 
 // careful reports whether work hands the disk one step at a time. That leaves it most of the disk, so even work in a hurry can.
 func (p pressure) careful() bool {
 	// A flush that somebody asks for adds a memtable too, and that is no sign of falling behind.
 	backedUp := p.memTables >= mostMemTables || p.filling && p.memTables > calmMemTables
-	return p.asked && !backedUp && !p.diskShort && p.depth() <= urgentSublevels
+	return p.asked && !backedUp && !p.diskShort && p.sublevels <= urgentSublevels
 }
 
 func (p pressure) rest() time.Duration {
@@ -81,7 +65,7 @@ func (p pressure) rest() time.Duration {
 		return 0
 	}
 	const slope = busySublevels - calmSublevels
-	return longRest * time.Duration(min(max(busySublevels-p.depth(), 0), slope)) / slope
+	return longRest * time.Duration(min(max(busySublevels-p.sublevels, 0), slope)) / slope
 }
 
 func (p *pacer) noteRequest() {
@@ -116,7 +100,7 @@ func (p *pacer) pressing(awaited bool) bool {
 func (p *pacer) awaitPlace(file string) (awaited bool) {
 	for ; ; time.Sleep(lookEvery) {
 		ahead, awaited := p.compactionGate.place(file)
-		if ahead == 0 || ahead < width() && p.restNow(false) == 0 && (!p.singly.Load() || p.pressing(awaited)) {
+		if ahead == 0 || ahead < width() && p.restNow(false) == 0 {
 			return awaited
 		}
 	}
@@ -124,12 +108,22 @@ func (p *pacer) awaitPlace(file string) (awaited bool) {
 
 func (p *pacer) stepping() bool { return p != nil && p.careful.Load() }
 
+// intake is how many bytes the store has been given. Flushes and runs are written side by side, each at its own pace.
+type intake struct{ memTables, runs int64 }
+
+func (s *Store) intake() intake {
+	moved := s.runSyncer.moved.Load()
+	return intake{s.Written() - moved, moved}
+}
+
+func (i intake) mostSince(earlier intake) int64 {
+	return max(i.memTables-earlier.memTables, i.runs-earlier.runs)
+}
+
 func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 	defer p.set(pressure{})
-	p.scheduler.start()
 	// Replicas save in bursts, a few seconds apart, so the rate of writing is judged over longer than that.
 	var written [leastFillTime / paceEvery]intake
-	var leeway leeway
 	for i := 0; wait.For(ctx, paceEvery) == nil; i = (i + 1) % len(written) {
 		now, total := pressure{asked: p.asked.Swap(false)}, s.intake()
 		disk, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
@@ -140,12 +134,9 @@ func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 		if now.asked || total != written[i] || p.deep.Load() {
 			m := s.db.Metrics()
 			size := s.options.MemTableSize
-			now.filling, now.memTables = total.since(written[i]).all > int64(size), int((m.MemTable.Size+size-1)/size)
+			now.filling, now.memTables = total.mostSince(written[i]) > int64(size), int((m.MemTable.Size+size-1)/size)
 			now.sublevels = int(m.Levels[0].Sublevels)
-			now.wanted = p.compactionGate.favors() || slices.ContainsFunc(m.Levels[1:], func(l pebble.LevelMetrics) bool { return l.Score >= 1 })
 		}
-		leeway = leeway.next(total.since(written[i]), now.filling)
-		now.leeway = leeway.sublevels()
 		written[i] = total
 		p.set(now)
 		setReadahead(s.options.Local.ReadaheadConfig, now.careful())
@@ -155,8 +146,6 @@ func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 func (p *pacer) set(now pressure) {
 	p.rest.Store(int64(now.rest()))
 	p.careful.Store(now.careful())
-	p.singly.Store(now.singly())
-	p.scheduler.postpone(now.putOff())
 	p.short.Store(now.diskShort)
 	p.deep.Store(now.sublevels >= stopSublevels)
 }

@@ -105,13 +105,16 @@ func endsBlock(reader *sstable.Reader, key string) bool {
 }
 
 func (s *Store) mergeFilesLike(empty merger, room int) *merger {
+	reader := s.runs.NewReader()
+	defer reader.Close()
 	for in := empty.in; ; {
 		levels, err := s.db.SSTables()
 		s.check(err)
-		tables := slices.DeleteFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool { return !overlap(boundsOf(t), in) })
+		tables := slices.DeleteFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool { return !boundsOf(t).Overlaps(in) })
 		m := new(empty)
 		m.newest = map[string]version{}
 		if !slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return !s.addTable(m, t, room/len(tables)) }) {
+			s.followPointers(m, reader)
 			return m
 		}
 	}
@@ -124,8 +127,6 @@ func boundsOf(t pebble.SSTableInfo) statemachine.Interval {
 	}
 	return in
 }
-
-func overlap(a, b statemachine.Interval) bool { return a.Start < b.End && b.Start < a.End }
 
 func clip(a, b statemachine.Interval) statemachine.Interval {
 	return statemachine.Interval{Start: max(a.Start, b.Start), End: min(a.End, b.End)}
@@ -216,7 +217,7 @@ func (m *merger) addPoints(reader *sstable.Reader, in statemachine.Interval, roo
 		if old, has := m.newest[key]; !has || old.seq < found.seq {
 			m.newest[key] = found
 		}
-		in.Start, room = key+"\x00", room-len(key)-len(value)
+		in.Start, room = key+"\x00", room-len(key)-lengthOf(stored.UserKey, value)
 		return true
 	})
 	return in.Start, room, err

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -13,18 +13,19 @@ import (
 func TestAPinAddsAtMostAHalfToWhatTheStoreWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBusyTable(t)
-		written := func(spaces ...string) float64 {
-			flushed := b.Metrics().Levels[0].TableBytesFlushed
-			compacted := b.serve(time.Minute, spaces...)
-			compacted += b.serve(time.Minute) // what was put off
-			return float64(compacted + b.Metrics().Levels[0].TableBytesFlushed - flushed)
+		written := func(spaces ...string) (all, compacted uint64) {
+			before := b.Metrics()
+			b.serve(time.Minute, spaces...)
+			b.serve(time.Minute)
+			b.compactRows(t) // or a compaction of the whole table would count for one minute or the next, by chance
+			after := b.Metrics()
+			compacted = after.Total().TableBytesCompacted - before.Total().TableBytesCompacted
+			return compacted + after.Levels[0].TableBytesFlushed - before.Levels[0].TableBytesFlushed + uint64(b.runs.Bytes()), compacted
 		}
-		usual := written(statemachine.RowSpace)
-		known.Bug(t, "read-latency", func() error {
-			if times := written(statemachine.RowSpace, statemachine.HistorySpace) / usual; times > 1.5 {
-				return known.Broken("under a pin, the store writes %.2f times as much", times)
-			}
-			return nil
-		})
+		usual, usuallyCompacted := written(statemachine.RowSpace)
+		pinned, compacted := written(statemachine.RowSpace, modelBucket(0))
+		t.Logf("the store wrote %d MiB without history, and %d MiB with it, of which compactions wrote %d and %d", usual>>20, pinned>>20, usuallyCompacted>>20, compacted>>20)
+		must.Equal(t, "it wrote at most half as much again", 2*pinned <= 3*usual, true)
+		must.Equal(t, "compactions wrote at most a tenth more", 10*compacted <= 11*usuallyCompacted, true)
 	})
 }

@@ -92,9 +92,9 @@ func (s *Store) historyRoom() int64 {
 	q := &s.quota
 	admitted := s.unflushed.admittedAfter(s.fresh.flushed.Load()) // first, so that a flush in between is counted twice and not missed
 	if now := s.fresh.flushed.Load(); now != q.flushed || time.Since(q.measured) >= filesAge {
-		q.files, q.measured, q.flushed = s.HistoryFileBytes(), time.Now(), now
+		q.files, q.measured, q.flushed = s.heldTableBytes(), time.Now(), now
 	}
-	return q.limit.Load() - q.files - admitted
+	return q.limit.Load() - q.files - s.runs.Bytes() - admitted
 }
 
 // Admit reports whether the files have room for a finished import's history. If they have, that room is taken.

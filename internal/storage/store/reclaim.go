@@ -103,6 +103,7 @@ func (r *reclaimer) run(ctx context.Context) {
 // note takes deletions that have been committed.
 func (r *reclaimer) note(deleted []statemachine.Interval) {
 	if len(deleted) > 0 {
+		r.store.unlinker.note(deleted)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.fresh = append(r.fresh, deleted...)
@@ -345,7 +346,7 @@ func (r *reclaimer) worthwhile(s stretch) bool {
 	if len(s.deleted) > maxDeletions || slices.ContainsFunc(r.owed, s.covers) || slices.ContainsFunc(s.deleted, r.isSensitive) {
 		return true
 	}
-	read := min(r.store.estimate(s.Interval)+r.edgeBytes, r.store.DiskBytes(s.Start[0]))
+	read := min(r.store.estimate(s.Interval)+r.edgeBytes, r.store.estimate(spaceOf(s.Start[0])))
 	if r.tight() && isHeld(s.Start) {
 		return r.gain(s, r.store.share) > read/tightRewriteRatio
 	}

@@ -28,6 +28,9 @@ var everything = statemachine.Interval{Start: "\x00", End: "\xff"}
 // Rewrite prepares a file that has all that can be read of another. It does so only if all
 // the rest has been deleted since, and otherwise returns the intervals that are still in doubt.
 func (s *Store) Rewrite(table TableFile) (doubts []statemachine.Interval, _ error) {
+	if table >= runFiles {
+		return s.undeletedValues(table)
+	}
 	disk, path := s.cfg.FS, s.pathOf(table)
 	old, err := disk.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) && !slices.Contains(s.TableFiles(), table) {

@@ -383,7 +383,7 @@ func damagedRows(t *testing.T, seed uint64) (_ *rowWriter, bad []TableFile) {
 	s.background.Wait()
 	tables := slices.Concat(must.Get(s.db.SSTables())...)
 	for len(bad) < 3 {
-		if table := tables[w.IntN(len(tables))]; overlap(boundsOf(table), allRows) {
+		if table := tables[w.IntN(len(tables))]; boundsOf(table).Overlaps(allRows) {
 			bad = append(bad, TableFile(table.BackingSSTNum))
 		}
 	}

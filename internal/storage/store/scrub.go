@@ -15,7 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/coldread"
 )
 
-// TableFile numbers the files that hold the store's records. A later file has a higher number.
+// TableFile numbers the files that hold the store's records: the database's, and then those of runs. A later file of a kind has a higher number.
 type TableFile uint64
 
 func (s *Store) pathOf(table TableFile) string {
@@ -30,13 +30,16 @@ func (s *Store) TableFiles() (files []TableFile) {
 		files = append(files, TableFile(table.BackingSSTNum))
 	}
 	slices.Sort(files)
-	return slices.Compact(files)
+	return append(slices.Compact(files), s.runTables()...)
 }
 
 var errReplaced = errors.New("the file is no longer in use")
 
 // ScrubTable checks every block of a file as it is on the disk. It calls pace before each read. A file that is no longer in use passes.
 func (s *Store) ScrubTable(table TableFile, pace func(bytes int) error) error {
+	if table >= runFiles {
+		return s.scrubRuns(table, pace)
+	}
 	path := s.pathOf(table)
 	var stopped error
 	file, err := coldread.Open(s.rereading(), path, func(bytes int) error {
@@ -61,8 +64,13 @@ func (s *Store) ScrubWithin(in statemachine.Interval) error {
 	levels, err := s.db.SSTables()
 	s.check(err)
 	for _, table := range slices.Concat(levels...) {
-		if err == nil && overlap(boundsOf(table), in) {
-			err = s.ScrubTable(TableFile(table.BackingSSTNum), func(int) error { return nil })
+		if err == nil && boundsOf(table).Overlaps(in) {
+			err = s.ScrubTable(TableFile(table.BackingSSTNum), unpaced)
+		}
+	}
+	for _, f := range s.runs.Within(in) {
+		if err == nil {
+			err = s.scrubRuns(runFiles+TableFile(f.ID), unpaced)
 		}
 	}
 	return err

@@ -11,8 +11,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-func unpaced(int) error { return nil }
-
 // eachFlip calls check while one bit of a file is flipped, for each of its bytes.
 func eachFlip(fs vfs.FS, path string, check func(at int)) {
 	data, file := must.Get(readFile(fs, path)), must.Get(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified))

@@ -23,6 +23,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store/runs"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
@@ -62,6 +63,9 @@ type Store struct {
 	repeats   *repeatFilter
 	reclaimer *reclaimer
 	sweeper   *sweeper
+	runs      *runs.Folder
+	runSyncer runSyncer
+	unlinker  *unlinker
 	buckets   bucketSizes
 	pacer     pacer
 	watch     watch
@@ -81,7 +85,8 @@ type Store struct {
 
 // IsCorrupt reports whether err means that stored data is damaged.
 func IsCorrupt(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, errUnopenable) || errors.Is(err, errScrubbed) || errors.Is(err, errBadBlock)
+	return pebble.IsCorruptionError(err) || errors.Is(err, errUnopenable) || errors.Is(err, errScrubbed) || errors.Is(err, errBadBlock) ||
+		errors.Is(err, runs.ErrDamaged)
 }
 
 var errUnopenable = errors.New("the store is damaged, and its files have been left as they are")
@@ -127,6 +132,10 @@ func Open(cfg Config) (*Store, error) {
 	s.pacer.compactionGate.memory = cfg.Memory
 	s.options = options(cfg, unit, &s.pacer, &s.buckets)
 	s.reclaimer = newReclaimer(s, unit)
+	s.unlinker = newUnlinker(s, unit)
+	if err := s.openRuns(unit); err != nil {
+		return nil, blameFiles(cfg.Dir, err)
+	}
 	s.quota.limit.Store(cfg.HistoryBytes)
 	s.fresh = newFreshness(s.options.MemTableSize)
 	s.options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
@@ -154,6 +163,8 @@ func Open(cfg Config) (*Store, error) {
 	s.measureBuckets()
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.background.Go(func() { s.reclaimer.run(s.running) })
+	s.background.Go(func() { s.unlinker.run(s.running) })
+	s.background.Go(func() { s.syncRunsEarly(s.running) })
 	s.background.Go(func() { s.repeats.run(s.running, s) })
 	s.background.Go(func() { s.preloader.run(s.running, s) })
 	s.background.Go(func() { s.pacer.run(s.running, s, unit) })
@@ -164,22 +175,24 @@ func Open(cfg Config) (*Store, error) {
 // Written returns how many bytes buffers have committed since the store was opened.
 func (s *Store) Written() int64 { return s.written.Load() }
 
-// Footprint returns the folder that has the store, and the size of its tables.
+// Footprint returns the folder that has the store, and the size of its tables and runs.
 func (s *Store) Footprint() (parent string, bytes int64) {
-	return s.cfg.FS.PathDir(s.cfg.Dir), s.db.Metrics().Total().TablesSize
+	return s.cfg.FS.PathDir(s.cfg.Dir), s.db.Metrics().Total().TablesSize + s.runs.Bytes() - s.runs.UnsyncedBytes()
 }
 
 // ReturningBytes estimates how much disk the store is about to give back. That is the second copies that compactions hold,
 // the files that are replaced and not yet unlinked, and the deleted records that are being freed.
 func (s *Store) ReturningBytes() int64 {
 	freeing, _ := s.reclaimer.outstanding()
-	deleted := s.covered(freeing) // first, so that a file that is dropped in between is counted twice and not missed
+	deleted := s.covered(freeing) + s.leavingRunBytes() // first, so that a file that is dropped in between is counted twice and not missed
 	m := s.db.Metrics()
 	return deleted + m.Compact.InProgressBytes + int64(m.Table.ZombieSize+m.Table.ObsoleteSize)
 }
 
 // MemTableBytes returns about the most that the next flushes can write of what has been committed.
-func (s *Store) MemTableBytes() int64 { return int64(s.db.Metrics().MemTable.Size) }
+func (s *Store) MemTableBytes() int64 {
+	return int64(s.db.Metrics().MemTable.Size) + s.runs.UnsyncedBytes()
+}
 
 // Flush makes everything that has been committed durable.
 func (s *Store) Flush() { s.pacer.hurrying(func() { s.check(s.db.Flush()) }) }

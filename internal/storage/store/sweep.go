@@ -85,7 +85,7 @@ func (w *sweeper) pending() (buckets []statemachine.Interval, marks uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, prefix := range slices.Sorted(maps.Keys(w.marked)) {
-		buckets = append(buckets, wholeBucket(prefix))
+		buckets = append(buckets, statemachine.WholeBucket(prefix))
 	}
 	return buckets, w.marks
 }
@@ -136,13 +136,13 @@ func (s *Store) Sweep(ctx context.Context, owned iter.Seq[statemachine.Interval]
 func (s *Store) savedMarks() (prefixes []string) {
 	view := s.View()
 	defer view.Close()
-	for rest := wholeBucket(statemachine.CommonShelf); ; {
+	for rest := allBuckets; ; {
 		key := view.firstKey(rest)
 		prefix, shelved := statemachine.BucketOf(key)
 		if !shelved {
 			return prefixes
 		}
-		if rest.Start = wholeBucket(prefix).End; key == prefix {
+		if rest.Start = statemachine.WholeBucket(prefix).End; key == prefix {
 			prefixes = append(prefixes, prefix)
 		}
 	}
@@ -158,7 +158,7 @@ func (s *Store) sweep(buckets []statemachine.Interval, owned iter.Seq[statemachi
 		return nil
 	}
 	unowned := make([][]statemachine.Interval, len(buckets))
-	s.watch.during(wholeBucket(statemachine.CommonShelf), func() {
+	s.watch.during(allBuckets, func() {
 		kept := map[string][]statemachine.Interval{}
 		for _, bucket := range buckets {
 			kept[bucket.Start] = nil

@@ -176,7 +176,7 @@ func TestOnlyLargeBucketsEndFiles(t *testing.T) {
 	b.add(prefix(1), 99)
 	b.add(prefix(2), 100)
 	starts := []string{"c1", partOf(1, 0).Start, partOf(2, 0).Start, partOf(3, 0).Start}
-	for i, want := range []string{"d", prefix(2), wholeBucket(prefix(2)).End, "i"} {
+	for i, want := range []string{"d", prefix(2), statemachine.WholeBucket(prefix(2)).End, "i"} {
 		must.Equal(t, "the end of a file", b.fileEnd(starts[i]), want)
 	}
 }

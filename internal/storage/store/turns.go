@@ -53,7 +53,7 @@ type yieldingFS struct {
 
 func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || category != compactionWrites && category != "pebble-memtable-flush" {
+	if err != nil || category != compactionWrites && category != flushWrites {
 		return file, err
 	}
 	return &yieldingFile{File: file, name: name, pacer: fs.pacer, turn: newTurn(fs.pacer)}, nil

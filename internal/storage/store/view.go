@@ -7,12 +7,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store/runs"
 )
 
 // View is the store as it was at one moment. It is not safe for concurrent use.
 type View struct {
 	store *Store
 	iter  *pebble.Iterator
+	runs  *runs.Reader
 	files *FrozenFiles // the same moment, if the store is damaged
 }
 
@@ -24,7 +26,7 @@ func (s *Store) View() *View {
 	files := s.FreezeFiles()
 	iter, err := files.snapshot.NewIter(nil)
 	s.check(err)
-	return &View{s, iter, files}
+	return &View{s, iter, files.runs, files}
 }
 
 // DurableView opens a view of what a crash would leave. Only its Scan keeps to that.
@@ -33,14 +35,16 @@ func (s *Store) DurableView() *View {
 }
 
 func (s *Store) view(options *pebble.IterOptions) *View {
+	reader := s.runs.NewReader()
 	iter, err := s.db.NewIter(options)
 	s.check(err)
-	return &View{store: s, iter: iter}
+	reader.Fix()
+	return &View{store: s, iter: iter, runs: reader}
 }
 
 // Scan implements [statemachine.Scanner].
 func (v *View) Scan(start, end string, yield func(key, value []byte) bool) {
-	v.store.check(scanWith(v.iter, start, end, yield))
+	v.store.check(v.scan(v.iter, start, end, yield))
 }
 
 // TryScan is [View.Scan], except that on a store that is known to be damaged, it returns the error of a bad block.
@@ -57,7 +61,7 @@ func (v *View) TryScan(start, end string, yield func(key, value []byte) bool) er
 		}
 		iter, err := v.iter.Clone(pebble.CloneOptions{})
 		v.store.check(err)
-		if err = v.store.onlyBadBlock(errors.Join(scanWith(iter, start, end, note), iter.Close())); err == nil || v.files == nil {
+		if err = v.store.onlyBadBlock(errors.Join(v.scan(iter, start, end, note), iter.Close())); err == nil || v.files == nil {
 			return err
 		}
 		// Pebble also fails at a block that lies beyond the end, or whose keys have all been deleted since.
@@ -144,6 +148,12 @@ func scanWith(iter *pebble.Iterator, start, end string, yield func(key, value []
 
 // Peek implements [statemachine.Peeker]. A scan would read a block at every level, but this stops at the first that has the key.
 func (v *View) Peek(key string, yield func(value []byte)) {
+	if allBuckets.Contains(key) {
+		if value := v.store.load(key); value != nil {
+			yield(value)
+		}
+		return
+	}
 	value, closer, err := v.store.db.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return
@@ -155,7 +165,10 @@ func (v *View) Peek(key string, yield func(value []byte)) {
 
 // Close releases the view.
 func (v *View) Close() {
-	if v.store.check(v.iter.Close()); v.files != nil {
+	v.store.check(v.iter.Close())
+	if v.files != nil {
 		v.files.Close()
+	} else {
+		v.runs.Close()
 	}
 }

@@ -17,7 +17,7 @@ const scrubCost = 3 * time.Nanosecond
 func (h *Handler) NewScrubber(host *replica.Host) *scrub.Scrubber {
 	db := host.Store
 	return scrub.New(scrub.Config{
-		Tables: db, Bytes: func() int64 { return int64(db.Metrics().DiskSpaceUsage()) },
+		Tables: db, Bytes: db.UsedBytes,
 		ScrubRest: func(pace func(int) error) error {
 			return errors.Join(h.scrubIdentity(), db.ScrubManifest(pace), host.ScrubLog(pace))
 		},
