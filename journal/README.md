@@ -165,6 +165,7 @@ Some entries keep words that the code and the manual no longer use.
 | [row-encoding](row-encoding.md) | How a row is stored | |
 | [version-layout](version-layout.md), [history-buckets](history-buckets.md) | Where old versions are kept, and how they are grouped | Whole copies of wide rows, by [undo-records](undo-records.md) |
 | [undo-records](undo-records.md) | Keeping only the cells that a write changed | |
+| [history-runs](history-runs.md) | Keeping the long values of history out of compactions | |
 | [freeing-files](freeing-files.md) | Giving the disk back after a release | Shelves that begin with the newest instant, by [files that hold one bucket](bugs/cleanup-out-of-order.md#files-that-hold-one-bucket) |
 | [disk-budget](disk-budget.md) | A limit on the files that exports take | |
 | [memory-limit](memory-limit.md) | One limit on a node's memory | |

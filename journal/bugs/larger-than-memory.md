@@ -44,6 +44,8 @@ Eight busy cores of `gzip`, for 10 s, hardly moved reads. And holding exports ba
 
 ## Fix
 
+**The leeway and its tests have since been replaced by [runs](../history-runs.md).**
+
 If history makes the memtables fill n times as fast, level 0 is due at n² times the depth, up to 12 sublevels. Compactions meanwhile write one at a time, and that leeway fades over 40 s, so it covers the release.
 Nothing is put off while the disk is short, a lower level is due, deleted records are being freed, or there are no requests. Pebble's cache now has room for three memtables and some blocks.
 
@@ -126,4 +128,4 @@ So the gates begin to fail at about two thirds, which agrees with the night abov
 And the load does not pass as a rush of exports does, so a cluster that is always that busy would make no export, no scheduled instant and no backup. Refusing only once reads have slowed comes too late, since the first pin does the harm.
 **Not tried:** keeping compactions' rests when only history makes the memtables fill fast. In these nights the rows alone fill them fast.
 
-`store.TestAPinAddsAtMostAHalfToWhatTheStoreWrites` is marked as expected to fail. It counts work, not latency: with the compactions that were put off, a pin makes the store write 1.95 times as much.
+`store.TestAPinAddsAtMostAHalfToWhatTheStoreWrites` counts work, not latency. With the compactions that were put off, a pin made the store write 1.95 times as much. With [runs](../history-runs.md) it is 1.39, since that table is so small that writing history once adds that much.
