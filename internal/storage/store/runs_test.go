@@ -254,3 +254,19 @@ func TestAFileThatGrowsDuringAScrubPasses(t *testing.T) {
 	r.buffer.Commit()
 	must.Do(s.ScrubTable(s.runTables()[0], func(int) error { return s.syncRuns() }))
 }
+
+func TestTheKeysOfAFileWithATornEndAreFoundAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		path, want := storeOneRun(fs)
+		file := must.Get(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
+		must.Get(file.WriteAt([]byte("half of a value"), must.Get(file.Stat()).Size()))
+		must.Do(file.Close())
+		s := openLatest(t, fs, false)
+		time.Sleep(time.Minute)
+		must.Equal(t, "its keys", s.runs.Within(allBuckets)[0].Keys, statemachine.Interval{Start: oldKey(0, 0), End: oldKey(0, 9) + "\x00"})
+		view := s.View()
+		defer view.Close()
+		must.Equal(t, "its values are all there", maps.Equal(contents(view), want), true)
+	})
+}

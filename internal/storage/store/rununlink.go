@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -54,7 +56,28 @@ func (u *unlinker) noteWrites(writes []keyedWrite) {
 	u.note(deleted)
 }
 
+// boundTornFiles finds the keys of the files that a crash has torn, with one scan of their bucket. Otherwise each would cost that at every release.
+func (u *unlinker) boundTornFiles(ctx context.Context) {
+	s := u.store
+	for bucket, ids := range s.runs.Unbounded() {
+		bounds := map[runs.ID]statemachine.Interval{}
+		err := s.scanPointers(statemachine.WholeBucket(bucket), func(key []byte, p runs.Pointer) bool {
+			if slices.Contains(ids, p.File) {
+				bounds[p.File] = statemachine.Interval{Start: cmp.Or(bounds[p.File].Start, string(key)), End: string(key) + "\x00"}
+			}
+			return ctx.Err() == nil
+		})
+		if err != nil || ctx.Err() != nil {
+			continue
+		}
+		for _, id := range ids {
+			s.runs.Bound(id, cmp.Or(bounds[id], statemachine.Only(bucket)))
+		}
+	}
+}
+
 func (u *unlinker) run(ctx context.Context) {
+	u.boundTornFiles(ctx)
 	for {
 		if _, leaving := u.store.runs.Leaving(nil); leaving == 0 {
 			select {

@@ -23,6 +23,26 @@ func (d *Folder) Suspect(deleted []statemachine.Interval) (overlaps bool) {
 	return overlaps
 }
 
+// Unbounded returns, by bucket, the files whose trailers could not be read, so that they may have any of its keys.
+func (d *Folder) Unbounded() map[string][]ID {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	unbounded := map[string][]ID{}
+	for _, f := range d.files {
+		if f.Keys == statemachine.WholeBucket(f.bucket) {
+			unbounded[f.bucket] = append(unbounded[f.bucket], f.ID)
+		}
+	}
+	return unbounded
+}
+
+// Bound says that all pointers to such a file have their keys in an interval.
+func (d *Folder) Bound(id ID, keys statemachine.Interval) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.files[id].Keys = keys
+}
+
 // Suspect is a file that takes no more values, and all of whose pointers the database has been given.
 type Suspect struct {
 	File
