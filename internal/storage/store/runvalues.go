@@ -26,7 +26,7 @@ const runsSince base.Version = 6
 
 const (
 	// A shorter value costs compactions little more than its key does, and a read of its own would cost scans more.
-	leastRunValueBytes = 256
+	leastRunValueBytes = 64
 	// A shorter run would cost more in syncing its file than it saves.
 	leastRunBytes = 8 << 10
 	// A file of runs ends at this part of the store's unit.
