@@ -27,7 +27,7 @@ func TestAnInstantHasHistoryFromBothSidesOfARollingUpgradeToRuns(t *testing.T) {
 			noError(t, n.Stop()) // which flushes its store
 			n.Command[0] = executable
 			noError(t, n.Restart(t.Context()))
-			c.write(0.05)
+			c.replace(0.05)
 		}
 	}
 	before := c.export(client.ExportRequest{})
@@ -36,11 +36,11 @@ func TestAnInstantHasHistoryFromBothSidesOfARollingUpgradeToRuns(t *testing.T) {
 		must.Equal(t, "nodes with runs before the upgrade is finished", nodesWithRuns(), 0)
 	}
 	c.until("the upgrade to be finished", func() bool { return command(t, cluster, "upgrade", "finish").Run() == nil })
-	c.write(0.2)
+	c.replace(0.2)
 	after := c.export(client.ExportRequest{})
 	roll(binary(t))
 	must.Equal(t, "nodes with runs", nodesWithRuns(), 3)
-	c.write(0.3)
+	c.replace(0.3)
 	killNodes(cluster.Nodes()[0])
 	noError(t, cluster.Nodes()[0].Restart(t.Context()))
 
