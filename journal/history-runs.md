@@ -47,25 +47,43 @@ The first piece reads them 64 KiB at a time, and the range's other pieces find t
 **A pointer has the checksum of the key and the value.** So a wrong offset, a reused number or a torn file gives damage, and never another row.
 The scrubber checks a file through its live pointers. A bad value is a hole of one key, which peers mend as they do any other, and which a lone node outgrows when the instant ends.
 
-These stay in Pebble: values under 256 bytes, a commit's share of a bucket if that is under 8 KiB, and all history on a damaged store, before cluster version 6, or while the disk is two memtables behind.
+These stay in Pebble: values under 64 bytes, which most [undo records](undo-records.md) are, a commit's share of a bucket if that is under 8 KiB, and all history on a damaged store, before cluster version 6, or while the disk is two memtables behind.
 The second bounds the syncs: 40 instants make up to 820 buckets for each of 940 replicas. History that arrives in a Raft snapshot also stays in the tables that bring it.
 
 The leeway and the store's own scheduler of compactions are gone. The sweeper, the limit on history and the files that hold one bucket remain, since the keys still need them.
 
 ## Figures
 
-FIGURES
+`BenchmarkPinCost` in `internal/storage/store` is the real store with its smallest memtables, so that 640 MB of rows have about production's depth. It replaces rows at random, a quarter of them before a pin and a quarter under it.
+Version 5 has no runs, and is otherwise the same build. These are single runs on a very busy machine. The bytes hardly vary, but the times are rough.
+
+| Rows | History | KB for a write | Under a pin | Added | Reading an old row, cached |
+|---|---|--:|--:|--:|--:|
+| 1,600 bytes | In Pebble | 18.6 | 35.0 | 88% | 2.4 µs |
+| | **In runs** | 18.6 | 20.4 | **9.4%** | 2.8 µs |
+| 128 bytes | In Pebble | 0.99 | 1.85 | 87% | 2.5 µs |
+| | **In runs** | 0.99 | 1.27 | **29%** | 1.3 µs |
+
+    TMPDIR=/dev/shm go test ./internal/storage/store -run '^$' -bench PinCost -benchtime 1x
+
+**The target of 8% is missed by a little.** Writing the old rows once is 7.6% here, and the rest is their keys, which take room in the memtables and are still compacted. For narrow rows the keys are most of what is left.
+
+NIGHT
+
+**Costs.** A value is compressed by itself, where a block of Pebble's had several. In `BenchmarkHistoryOnDisk`, a narrow row took 143 to 158 bytes in history against 129 in the table, and a wide one 1,550 to 1,700 against 1,580.
+Runs wait in memory for their sync: usually up to half a memtable, and at most two. Each flush syncs one file for every replica and bucket that has grown, which has not been measured with a thousand replicas.
 
 ## How it is checked
 
 `store.TestHistoryAgreesWithAModelThroughCrashesAtEveryWrite` has replicas keep, release, split and receive history, across the upgrade, with open views and a disk that fills.
 It cuts the power before each change of the disk, about 500 times for each seed, and each store that is left must equal the model at some commit.
-MUTATIONS
+It fails if the sync before a flush is left out, or that of the folder, or the wait for a deletion to be durable, or that for views, or the check of the version.
 
 The simulated clusters' rows are mostly too narrow for runs. So their stories were also run once with both thresholds removed, which put all history there.
 That found the one bug so far: **the scrubber took a growing file for a short one.** It noted the file's length when it opened it, and then came to a value that had been synced since. It now checks only what was synced before it began.
 
 ## Wrong guesses
 
-- **That the runs must be a sorted store of their own.** Keys are a hundredth of wide history's bytes, and nearly all of its difficulty.
-- **That the test of a pin's cost showed a third more compaction with runs.** It read 69 MiB without history and 93 with it. A control without any history read 93, 93, 69 and 93, since the table is rewritten three or four times in a minute. Each part now ends with a compaction, and both read 93.
+- **That the runs must be a sorted store of their own.** Keys are a few hundredths of wide history's bytes, and nearly all of its difficulty.
+- **That narrow rows are not worth a pointer.** The first threshold was 256 bytes, which left a pin on rows of 128 bytes at 87%, and without the leeway. At 64 it is 29%, for up to a quarter more disk.
+- **That the test of a pin's cost showed a third more compaction with runs.** It read 69 MiB without history and 93 with it. A control without any history read 93, 93, 69 and 93, since the table is rewritten three or four times in each part. Each part now ends with a compaction, and both read 93.
