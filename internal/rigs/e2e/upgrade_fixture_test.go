@@ -29,8 +29,12 @@ type release struct {
 	build func() (string, error)
 }
 
+// releaseBuilds has a build for each commit, since two would share a folder.
+var releaseBuilds sync.Map
+
 func newRelease(commit, refusal string) release {
-	return release{commit, refusal, sync.OnceValues(func() (string, error) { return buildRelease(commit) })}
+	build, _ := releaseBuilds.LoadOrStore(commit, sync.OnceValues(func() (string, error) { return buildRelease(commit) }))
+	return release{commit, refusal, build.(func() (string, error))}
 }
 
 var releases = []release{
