@@ -86,7 +86,8 @@ One profile of each build, for 1 GB on four busy cores, shows where the CPU went
 
 - **That an index would remove most of the cost of filtering.** Each slice now opens two files for each batch, and reads the index as well as the rows, which took back most of what measuring had cost.
 - **That giving each inherited row its number at the instant was cheap.** Finding the nth bit took 3% of all CPU. A merge needs only to count the bits before each row.
-- **That cheaper measuring would size large slices sooner.** They still queued behind the rendering of all smaller ones. Measuring from an index now has an earlier rank.
+- **That cheaper measuring would size large slices sooner.** They still queued behind the rendering of all smaller ones. Measuring from an index is now four ranks earlier.
+  Giving it the very first rank was tried in two pairs of runs, of 1 GB on four busy cores. The last slice was sized after 2.4 and 3.7 s, against 3.4 and 3.1, with longest waits of 4.2 and 6.9 s against 4.3 and 4.6. So it ends the tail, as a share of the night, but gains no partner a copy sooner, and it would let a slice of terabytes hold up every small one.
 
 ## What is left
 
