@@ -53,6 +53,7 @@ func BenchmarkScale(b *testing.B) {
 		})
 		c.rest() // so that the next finds every range asleep
 	}
+	c.timed("size", c.sizeSlice)
 	c.cpuDuring("writing", c.write)
 	c.timed("export", c.export)
 	b.ReportMetric(0, "ns/op")
@@ -72,7 +73,7 @@ func (c *crowd) timed(name string, f func()) {
 
 func (c *crowd) start(nodes int) {
 	cluster, err := localcluster.Start(c.Context(), localcluster.Config{
-		Binary: binary(c), Dir: c.TempDir(), Nodes: nodes, Port: 10000, NodeFlags: []string{"--memory-bytes", "33554432"},
+		Binary: binary(c), Dir: c.TempDir(), Nodes: nodes, NodeFlags: []string{"--memory-bytes", "33554432"},
 		OnExit: func(n *localcluster.Node, err error) { c.Errorf("node %d exited by itself: %v", n.Number, err) },
 	})
 	noError(c, err)
@@ -198,6 +199,16 @@ func (c *crowd) write() {
 	slices.Sort(latencies)
 	c.report(perSecond*seconds/time.Since(began).Seconds(), "writes/s")
 	c.report(1e3*latencies[len(latencies)/2].Seconds(), "write-p50-ms")
+}
+
+// sizeSlice waits until a slice of the first pin has been measured. Every row meets its condition.
+func (c *crowd) sizeSlice() {
+	where := []client.Condition{{Column: "revision", Op: "=", Value: []byte("0")}}
+	slice, err := c.client.CreateExport(c.Context(), client.ExportRequest{Table: crowdTable, Snapshot: "pin1", Where: where})
+	noError(c, err)
+	if slice.Rows != int64(c.ranges) {
+		c.Fatalf("the slice has %d rows, and not %d", slice.Rows, c.ranges)
+	}
 }
 
 // export checks that the first pin holds every row.
