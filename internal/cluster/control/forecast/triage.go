@@ -21,8 +21,9 @@ const (
 	// verdictPart of any lease that it puts at risk. It always stands for leastVerdictSeconds.
 	verdictPart, leastVerdictSeconds = 8, 2 * measuringSeconds
 	// Those that go first are as many as can finish in turnPart of their leases. If they were all that could finish in time, they
-	// would finish together, and a small error would lose them all. One goes first alone if savedLeasePart of its lease is enough.
-	turnPart, savedLeasePart = 0.5, 0.9
+	// would finish together, and an error would lose them all: alone, they may no longer share their rendering.
+	// One goes first alone if savedLeasePart of its lease is enough.
+	turnPart, savedLeasePart = 0.25, 0.9
 	// A download is late only if it would expire at doubt times the pace that was measured.
 	doubt = 1.1
 )
