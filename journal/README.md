@@ -75,7 +75,8 @@ Some entries keep words that the code and the manual no longer use.
 | [s3-endpoint](s3-endpoint.md) | S3 for the usual data tools, and signed manifests | |
 | [several-tables](several-tables.md) | Several tables at one instant for a partner, and waiting for a snapshot | |
 | [changing-keys](changing-keys.md), [deliveries](deliveries.md) | Which exports a change to a key ends, which clock an expiry trusts, and where it is recorded who took what | |
-| [admission](admission.md) | Admitting exports by a forecast | |
+| [admission](admission.md) | Admitting exports by a forecast, and what a rush costs | |
+| [serving-in-turn](serving-in-turn.md) | Which exports go first when a lease or a budget would end them all | |
 
 ## Protecting live traffic
 

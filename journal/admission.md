@@ -52,3 +52,37 @@ A partner that downloaded 67 MB again and again showed `disk` with a cache of 2 
 
 An independent run of the fault suite found an idle cluster with tables of 1 MB refusing exports for 4 s, six times in 500 s. Each time, a new export with a lease of a few seconds was about to end,
 and the forecast for unmeasured exports counted it as endangered. That forecast now gives every export at least ten minutes. The same seed then had no such refusal.
+
+## A rush cost the cube of its size
+
+Under the settlement night's load, 400 exports of one snapshot took 6.5 s to create, and the target is 0.5 s. Requests are judged one at a time, and each judgement had three costs that grew.
+
+| Cost of one request | Now |
+|---|---|
+| The forecast shared the capacity out anew at each ending, which is quadratic, and ran three times. | An equal share only grows, so downloads finish in the order of their lengths, and a forecast is three sorts and one pass. It runs once unless some download lacks slack. If a linear bound leaves all their slack, it does not run. |
+| Each export on the waitlist was looked for in the catalog and then in the store, under the meta group's lock. | One pass over the catalog. |
+| The sizes of all ranges were added up. | The leader keeps each table's sum as the reports come. |
+
+A shortcut of 14 lines for when everything fits took the 6.5 s to 0.42 s in a prototype. It would have left a cluster that is nearly full as slow as before, and that is when admission matters.
+The plain forecast is kept in a test, which compares the two on 3,000 random cases.
+
+All of these ran on eight cores that other jobs kept full.
+
+| | Before | After |
+|---|--:|--:|
+| The forecast alone, 400 requests that all fit (`forecast.BenchmarkRush`), one run | 1.43 s | 0.005 s |
+| The same, when 105 are refused and each is told when to come back | 5.4 s | 0.17 s |
+| A leader and its log, 400 exports (`control.BenchmarkRush`), three runs in turn | 1.44 to 1.61 s | 0.11 to 0.12 s |
+| The same, with 600 exports and 64,000 ranges | 6.5 to 9.9 s | 0.15 to 0.18 s |
+| Nine nodes of two threads under a third of the settlement load: the longest of 400 requests, in six rushes | 2.5, 2.5, 3.9, 4.0, 7.7 and 8.4 s | 0.29, 0.30, 0.57, 0.63, 0.75 and 1.87 s |
+
+So two of the six rushes met the target. In the one that took 0.63 s, the leader spent 60 ms of CPU on the requests, and we infer that the rest was waiting for cores. The full load on twelve cores of its own was not measured.
+A refusal still costs a search of about twenty forecasts for its `Retry-After`. A rush of 1,000 of which a quarter are refused takes 1.5 s.
+
+## The wait for others to share an instant
+
+A request for a new instant waits until none has come for 150 ms, and at most 1.2 s. That is nearly all of its time on an idle cluster, where the pin takes 16 ms. We left it, for reasons that were not measured.
+
+- An export of a named snapshot never waits, so the settlement night pays only 150 ms, once, for its snapshot.
+- The last request of a rush waits 150 ms under either limit. A limit of 400 ms would start the first ones 0.8 s sooner, but a rush of one second would get three instants. Each slice is then measured again, and each later whole copy is [patched](text-cost.md#the-wait-for-the-instant).
+- A large table could be armed during the wait, which would save up to 1.2 s. But requests can now join until the arming ends, and that window would shrink from 2.4 s to 1.2 s. A request that missed it would wait for a second pin of 2.5 s.

@@ -136,3 +136,32 @@ The targets are set for 20,000 ranges. The last column has four times production
 
 That takes five minutes, ports from 10000 up, and about 40 GB of memory, of which 16 GB is the folders.
 Idle CPU is the growth of `cpu_s` in `/v1/status` over 6 s. Each pin finds every range asleep. Writes go to a tenth of the ranges.
+
+## Pinning and sizing 64,000 ranges
+
+The settlement night's table has 64,000 ranges, and should be pinned and sized within 5 s. **That was not shown.** On eight cores that other jobs kept full, 24 storage and 6 export nodes took 850 s of CPU to split a table into 27,384 ranges, and further splits timed out.
+So we measured there, and on 12 + 6 nodes with 8,000 ranges, where each storage node has the real night's 2,000 replicas. Ranges held about one row each, folders were in memory, and there was no live load.
+
+| | 8,000 ranges | 27,384 ranges, before the fix below | 64,000 made-up ranges that answer at once (`control.BenchmarkPin`) |
+|---|--:|--:|--:|
+| Pin | 2.55 to 2.63 s | 3.0 to 5.2 s | 2.7 s |
+| Size a whole export | Not recorded | 0.02 to 0.17 s | 600 of them in 0.18 s |
+| Size a slice | 0.9 to 3.1 s | 4.0 to 6.7 s | |
+
+A pin's floor is its two broadcasts of 1.2 s each, which are [spread out on purpose](production-counts.md). It takes about 0.8 ms of CPU for each range, in all nodes together, which is half a second on each of 96. The meta leader's own part is 0.2 s.
+So on machines we expect a pin of about 3 s, and that leaves 2 s for sizing.
+
+**The worst gap was at the one node that leads a slice's measurement,** since more machines do not shorten its work. With 27,384 ranges it used 5 to 7 s of CPU, and each other export node about 2 to 3 s.
+A home that has yet to sort its sections answers for few of a request's, and the leader then looked up the homes of all the others again. Each lookup copied the list of nodes. That was a fifth of its profile, and the collector another fifth.
+It now remembers each home, and looks again only when a request's first section has moved. In `export.TestAMeasurementLooksHomesUpAgainOnlyIfTheyMove`, 22 lookups for each section became under 3.
+
+| 8,000 ranges, six slices each, in two clusters each | Before | After |
+|---|--:|--:|
+| CPU of the leading node, against the median of the other export nodes | 2.3 to 3.0 times | 1.8 to 2.0 times |
+| Its CPU, in the quieter runs | 1.2 s | 0.8 s |
+| Time to size the slice | 0.9 to 3.1 s | 1.3 to 2.2 s |
+
+The times follow the machine's load, and show no gain. The leader still spends 0.4 s more than the others, which would be 3.2 s of CPU for 64,000 ranges, spread over its cores. We infer that this is the requests themselves, since each is answered for few sections.
+These slices had no grant, and so no standing copy. `BenchmarkScale` now sizes a slice too.
+
+When the cluster of 27,384 ranges was stopped and started again, under a load average of 140, it elected a meta leader, but its first node did not serve within a minute. We did not find out whether anything but the load was the cause.

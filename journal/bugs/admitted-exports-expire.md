@@ -1,5 +1,6 @@
 # Admitted exports expire when the cluster's pace falls
 Still open in part. A first fix was undone. With [the second](#the-second-fix) they no longer all expire together, but some must.
+Budgets [now count as deadlines too](../serving-in-turn.md), fewer downloads go first, and exports with parts count once they confirm one. The second fix is described here as it was before that.
 
 **Found by** a one-off run, when [admission](../admission.md) was built. The pace fell by 60% as other jobs loaded the machine, and two of three admitted exports expired.
 

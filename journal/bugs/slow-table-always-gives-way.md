@@ -28,7 +28,7 @@ If 32 other pins are cut first, the lead doubles. A pin that does not stall clea
 
 That wait was the known issue *stuck-range-delays-others*, together with a gap in the admission of writes.
 
-**Pins.** A pin that is aside now waits only for the lower ones whose slow tables answered the last time. It passes any other, whose request begins again with a lead of 256, and then 512.
+**Pins.** A pin that is aside now waits only for the lower ones whose slow tables answered the last time. It passes any other, whose request begins again with a lead of 256, and then 512. Leads now [follow each table's need](stuck-range-delays-others.md#the-second-fix).
 For that lead to help, later pins must be able to lie below it, which `OpenPin.Between` allows from cluster version 5. Until then a pin waits as before. A pin that is abandoned first lets the lower ones finish.
 
 Our first attempt had no pin wait for another. Of three tables that needed 2, 4 and 6 s, and were always wanted, the slowest then took up to 20 s.
