@@ -72,6 +72,10 @@ Against the best run without it, the copy gains only about a tenth, and against 
 
 The copies were only about 20 s old, so these are their best figures. The first build was mostly over before the runs' CPU was read, so its cost was not measured. A file is no help once all of its rows have changed, and then costs a comparison for each row.
 
+A small night on real processes had 600,000 rows, 45 s of uniform writes before the instant, and a zone killed a second after it. All 380 copies were right. The full settlement night, and other shapes of table, have not been run with the copy.
+
+The copy lasts as long as its rows, and is built again whenever they have changed enough. So the bench's gate on files counts it with the stores, and not with the cache, which must return to its earlier size.
+
 One profile of each build, for 1 GB on four busy cores, shows where the CPU went. It was taken before the change to merging below.
 
 | CPU seconds | Without the copy | With it |
