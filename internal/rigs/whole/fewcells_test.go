@@ -1,14 +1,23 @@
 package whole
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
 // cards is a table of wide rows, of which each write changes only a few cells. A row's versions can be found in blocks by their random texts.
@@ -182,6 +191,85 @@ func TestADroppedValueLeavesTheDiskThoughLaterWritesChangedOnlyIt(t *testing.T) 
 		for i := range table.rows {
 			table.rows[i].Tag = ""
 		}
+		table.mustHeal()
+	})
+}
+
+// breakRow leaves a stopped machine with a row whose last patch has a wrong base, although all of its blocks are sound.
+func (t *cards) breakRow(m *Machine, id int) {
+	m.EditDisk(func(fs vfs.FS) {
+		db := must.Get(store.Open(store.Config{
+			FS: fs, Dir: fs.PathJoin(Dir, "data", "store"), CacheBytes: 8 << 20, Version: func() base.Version { return base.LatestVersion },
+			Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
+		}))
+		b, anyRows := db.NewBuffer(), must.Get(schema.Compile(schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{{Name: "id", Type: schema.Int64}}}))
+		key, record, memo := "", []byte(nil), []byte(t.rows[id].Memo)
+		b.Scan(statemachine.RowSpace, statemachine.RowSpace+"\xff", func(found, value []byte) bool {
+			if bytes.Contains(value, memo) {
+				key, record = string(found), bytes.Clone(value)
+			}
+			return true
+		})
+		b.Set(key, bytes.Replace(record, memo, bytes.ToUpper(memo), 1))
+		b.Commit()
+		head, _, _ := bytes.Cut(record, memo)
+		row := record[len(head):]
+		b.Patch(key, record, statemachine.Change{Table: anyRows, Base: base.Timestamp(binary.BigEndian.Uint64(record)), Old: row, New: row})
+		b.Commit()
+		db.Flush()
+		must.Do(db.Close())
+	})
+}
+
+func TestARowWhosePatchDoesNotFitIsMendedFromAPeer(t *testing.T) {
+	for _, nodes := range []int{2, 3} {
+		eachSeed(t, Options{Storage: nodes}, func(c *Cluster) {
+			table, _, _ := layered(c)
+			for i, m := range c.Storage {
+				table.breakRow(m, 10*i)
+			}
+			c.Mend()
+			table.missing()
+			c.awaitLogged("the node cannot go on")
+			table.mustHeal()
+			for _, m := range c.Storage { // with no row left in any cache
+				m.Restart()
+				table.mustHeal()
+			}
+		})
+	}
+}
+
+func TestALoneNodeGivesUpOnlyTheRowWhosePatchDoesNotFit(t *testing.T) {
+	eachSeed(t, Options{Storage: 1}, func(c *Cluster) {
+		table, _, _ := layered(c)
+		m := c.Storage[0]
+		table.breakRow(m, 30)
+		m.Start()
+		time.Sleep(5 * time.Second)
+		if m.Call(http.MethodGet, "/v1/tables/cards/row?id=30", "", nil) == nil {
+			c.Fatalf("the row was served")
+		}
+		c.awaitLogged("the store cannot drop its bad blocks yet")
+		c.recoverAll(func() {})
+		if missing := table.missing(); !slices.Equal(missing, []int{30}) || !strings.Contains(c.rescued(m, "cards"), strings.ToUpper(table.rows[30].Memo)) {
+			c.Fatalf("the rows %v are missing, and the node has kept %.100q", missing, c.rescued(m, "cards"))
+		}
+	})
+}
+
+func TestARowIsMendedFromOneReplicasBaseAndAnothersPatch(t *testing.T) {
+	eachSeed(t, Options{Storage: 2}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		table := newCards(c, 60)
+		table.flush()
+		table.retag()
+		time.Sleep(time.Second)
+		for _, m := range c.Storage {
+			m.Stop()
+		}
+		table.spoil(c.Storage[0], table.rows[30].Memo)
+		table.spoil(c.Storage[1], table.rows[30].Tag)
 		table.mustHeal()
 	})
 }

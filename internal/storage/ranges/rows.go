@@ -181,7 +181,7 @@ func (r *Range) replace(key base.Key, old Version, ts base.Timestamp, row schema
 		r.store.Delete(statemachine.RowSpace + string(key))
 	} else {
 		value := next.encode()
-		r.store.Set(statemachine.RowSpace+string(key), value)
+		statemachine.SetRow(r.store, statemachine.RowSpace+string(key), value, statemachine.Change{Table: r.columns, Base: old.TS, Old: old.Row, New: row})
 		now = decodeVersion(value)
 	}
 	r.countForPins(key, ts, func(other base.Revision) base.Totals {

@@ -40,6 +40,7 @@ type Buffer struct {
 type write struct {
 	value []byte // nil for a deletion
 	after int    // this many of the cleared intervals
+	patch []byte // unless it is nil, makes the value from the one that the database has
 }
 
 // NewBuffer returns an empty buffer.
@@ -102,7 +103,9 @@ func covers(intervals []statemachine.Interval, key string) bool {
 }
 
 // Set implements [statemachine.Store].
-func (b *Buffer) Set(key string, value []byte) {
+func (b *Buffer) Set(key string, value []byte) { b.set(key, value, nil) }
+
+func (b *Buffer) set(key string, value, patch []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	old, present := b.writes[key]
@@ -110,7 +113,7 @@ func (b *Buffer) Set(key string, value []byte) {
 		b.bytes += len(key)
 		b.rowOrder.add(key)
 	}
-	b.writes[key], b.bytes = write{value, len(b.cleared)}, b.bytes+len(value)-len(old.value)
+	b.writes[key], b.bytes = write{value, len(b.cleared), patch}, b.bytes+len(value)-len(old.value)
 	if isHeld(key) {
 		b.history += int64(len(key) + len(value))
 		b.store.unflushed.bytes.Add(int64(len(key) + len(value)))
@@ -229,8 +232,10 @@ func (b *Buffer) Discard() {
 // Commit writes the buffer to the store as one batch. It is durable after the next flush.
 func (b *Buffer) Commit() {
 	s := b.store
-	s.makeWayFor(b.bytes)
-	batch := s.db.NewBatchWithSize(b.bytes + 8*len(b.writes) + 1024)
+	writes := b.sorted(func(string) bool { return true })
+	bytes := s.patches.limit(writes)
+	s.makeWayFor(bytes)
+	batch := s.db.NewBatchWithSize(bytes + 8*len(b.writes) + 1024)
 	defer batch.Close()
 	if !s.cfg.Damaged {
 		s.pacer.awaitCompactions(s.cfg.Logger)
@@ -241,7 +246,6 @@ func (b *Buffer) Commit() {
 	for _, in := range deleted {
 		s.check(batch.DeleteRange([]byte(in.Start), []byte(in.End), nil))
 	}
-	writes := b.sorted(func(string) bool { return true })
 	moved := b.moveToRuns(writes)
 	if b.history > 0 {
 		s.buckets.addWrites(writes)
@@ -250,9 +254,12 @@ func (b *Buffer) Commit() {
 		writes = append(writes, keyedWrite{prefix, write{value: []byte{1}}})
 	}
 	for _, w := range writes {
-		if w.value == nil {
+		switch {
+		case w.value == nil:
 			s.check(batch.Delete([]byte(w.key), nil))
-		} else {
+		case w.patch != nil:
+			s.check(batch.Merge([]byte(w.key), w.patch, nil))
+		default:
 			s.check(batch.Set([]byte(w.key), w.value, nil))
 		}
 	}
@@ -260,7 +267,7 @@ func (b *Buffer) Commit() {
 	s.commitWithSpares(batch, deleted, writes)
 	b.runs.Committed()
 	s.committed(deleted, writes)
-	s.written.Add(int64(b.bytes))
+	s.written.Add(int64(bytes))
 	s.unlinker.noteWrites(writes)
 	s.reclaimer.note(deleted)
 	s.reclaimer.shred(b.shredded)

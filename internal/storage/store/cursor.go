@@ -41,7 +41,7 @@ func (c *cursor) load(key string) []byte {
 		s.check(c.iter.Error())
 		return nil
 	}
-	value, err := c.iter.ValueAndErr()
+	value, err := valueAt(c.iter)
 	s.check(err)
 	return bytes.Clone(value)
 }

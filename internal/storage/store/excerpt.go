@@ -26,7 +26,7 @@ func (b *Buffer) Excerpt(of statemachine.Selection) statemachine.Records {
 		defer func() { err = s.onlyBadBlock(errors.Join(err, iter.Close())) }()
 		yield = skipping(cleared, yield)
 		for ok := first(); ok; ok = next() {
-			if value, err := iter.ValueAndErr(); err != nil || !yield(iter.Key(), value) {
+			if value, err := valueAt(iter); err != nil || !yield(iter.Key(), value) {
 				return err
 			}
 		}

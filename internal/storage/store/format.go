@@ -7,6 +7,10 @@ package store
 //   - c, row key: The version's timestamp (8), the row. From version 6, a row on which undo records may depend has 0x80 in place of
 //     the timestamp's first byte, and then a note ahead of the row: its length as a uvarint, the timestamp from which the cold cells
 //     have stayed the same (8), the last layer that has some (1), and the places of the hot cells, as a bitmap from the lowest bit.
+//   - The same key with a merge operand, from version 6: A patch. It has 0xff, as uvarints the lengths of the new record's head (all
+//     that comes before its row) and of the base's row, the base's timestamp without its first byte (7), the low half of the new
+//     record's XXH3 (4), that head, and a script of package splice. After 0xff, zero and "broken" comes the last version, if any,
+//     of a row whose patches did not fit.
 //   - h, shelf (12 or 28), newest pin (8), oldest pin (8), row key: The timestamp (8) and the row of an old version that just those
 //     pins, and the ones between, can see. From version 6 it may be an undo record: 0x81 in place of the timestamp's first byte,
 //     a note that is a bitmap of places, and the cells at those.

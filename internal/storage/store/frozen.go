@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -88,11 +89,29 @@ func (f *FrozenFiles) Page(in statemachine.Interval, bytes int) (_ Page, uncerta
 		f.store.Flush()
 		f.flushed = true
 	}
-	m := f.store.mergeFilesLike(merger{in: in, before: f.before}, bytes)
+	return f.store.mergeFilesLike(merger{in: in, before: f.before}, bytes).certain()
+}
+
+// findPatched returns a row that a lookup has failed at, or nil unless it is certain. On its way from a patch to the base,
+// Pebble may go into a bad block that has neither.
+func (s *Store) findPatched(key string) []byte {
+	if page, _ := s.mergeFiles(statemachine.Only(key), math.MaxInt).certain(); len(page.Keys) == 0 { // which spares a flush
+		return nil
+	}
+	files := s.FreezeFiles()
+	defer files.Close()
+	if page, _ := files.Page(statemachine.Only(key), math.MaxInt); len(page.Keys) > 0 {
+		return page.Values[0]
+	}
+	return nil
+}
+
+// certain divides the result as [FrozenFiles.Page] does.
+func (m *merger) certain() (_ Page, uncertain map[string][]byte) {
 	records, page := m.result()
 	uncertain = map[string][]byte{}
 	maps.DeleteFunc(records, func(key string, value []byte) bool {
-		if !covers(page.Doubtful, key) || !slices.ContainsFunc(m.doubtful, func(bad dated) bool { return bad.Contains(key) && bad.seq >= m.newest[key].seq }) {
+		if !covers(page.Doubtful, key) || !slices.ContainsFunc(m.doubtful, func(bad dated) bool { return bad.Contains(key) && bad.seq >= page.seqs[key] }) {
 			return false
 		}
 		uncertain[key] = value

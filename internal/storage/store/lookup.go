@@ -28,7 +28,15 @@ func (s *Store) load(key string) []byte {
 	return value
 }
 
-func (s *Store) tryLoad(key string) ([]byte, error) { return s.tryLoadFrom(s.db, key) }
+func (s *Store) tryLoad(key string) ([]byte, error) {
+	value, err := s.tryLoadFrom(s.db, key)
+	if err != nil && key[:1] == statemachine.RowSpace {
+		if row := s.findPatched(key); row != nil {
+			return row, nil
+		}
+	}
+	return value, err
+}
 
 // tryLoadStored returns a record as the database has it.
 func (s *Store) tryLoadStored(db pebble.Reader, key string) ([]byte, error) {
@@ -42,6 +50,9 @@ func (s *Store) tryLoadStored(db pebble.Reader, key string) ([]byte, error) {
 		return s.tryScanFor(db, key)
 	}
 	defer closer.Close()
+	if err := checkRow([]byte(key), value); err != nil {
+		return nil, s.onlyBadBlock(err)
+	}
 	return bytes.Clone(value), nil
 }
 

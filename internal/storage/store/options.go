@@ -41,6 +41,7 @@ func options(cfg Config, unit int64, pacer *pacer, buckets *bucketSizes) *pebble
 	o := &pebble.Options{
 		FS:                          yieldingFS{steppingFS{patientFS{cfg.rereading(), cfg.Dir, pacer, cfg.Logger}}, pacer},
 		Logger:                      logger{cfg},
+		Merger:                      patchMerger,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		ErrorIfNotExists:            cfg.MustExist,
 		DisableWAL:                  true,

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -30,6 +31,9 @@ type Page struct {
 	Deleted []string
 	// Shadowed is not set by [Buffer.Page]; see [Buffer.Shadowed].
 	Shadowed []string
+
+	// Patches has some for each row whose base cannot be read. Each makes its last version, if [TryPatch] is given a suitable earlier one.
+	Patches map[string][][]byte
 
 	seqs map[string]pebble.SeqNum // of the records and deletions that were read from the files
 }
@@ -112,7 +116,7 @@ func (s *Store) mergeFilesLike(empty merger, room int) *merger {
 		s.check(err)
 		tables := slices.DeleteFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool { return !boundsOf(t).Overlaps(in) })
 		m := new(empty)
-		m.newest = map[string]version{}
+		m.versions = map[string][]version{}
 		if !slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return !s.addTable(m, t, room/len(tables)) }) {
 			s.followPointers(m, reader)
 			return m
@@ -135,7 +139,7 @@ func clip(a, b statemachine.Interval) statemachine.Interval {
 // merger finds the newest version of each key in some files. Its interval shrinks to what it has read of all of them.
 type merger struct {
 	in                statemachine.Interval
-	newest            map[string]version
+	versions          map[string][]version
 	deleted, doubtful []dated
 	oneKey            bool          // the interval has room for no other
 	before            pebble.SeqNum // unless it is zero, all from this one on is left out
@@ -146,8 +150,10 @@ type merger struct {
 func (m *merger) leavesOut(seq pebble.SeqNum) bool { return m.before != 0 && seq >= m.before }
 
 type version struct {
-	seq   pebble.SeqNum
-	value []byte // nil for a deletion
+	seq    pebble.SeqNum
+	value  []byte // nil for a deletion
+	patch  bool
+	values chain // from which it was merged
 }
 
 type dated struct {
@@ -204,7 +210,8 @@ func (m *merger) addPoints(reader *sstable.Reader, in statemachine.Interval, roo
 			m.in.End = key
 			return false
 		}
-		if kind := stored.Kind(); kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindSetWithDelete {
+		found.patch = stored.Kind() == pebble.InternalKeyKindMerge
+		if kind := stored.Kind(); kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindSetWithDelete || found.patch {
 			found.value = bytes.Clone(value)
 		}
 		if m.leavesOut(found.seq) { // the version that counts may be in the next block
@@ -214,9 +221,7 @@ func (m *merger) addPoints(reader *sstable.Reader, in statemachine.Interval, roo
 		if m.keepsAll {
 			m.all = append(m.all, recordsum.Candidate{Key: key, Value: found.value})
 		}
-		if old, has := m.newest[key]; !has || old.seq < found.seq {
-			m.newest[key] = found
-		}
+		m.versions[key] = append(m.versions[key], found)
 		in.Start, room = key+"\x00", room-len(key)-lengthOf(stored.UserKey, value)
 		return true
 	})
@@ -261,11 +266,46 @@ func nextBlock(reader *sstable.Reader, in statemachine.Interval) string {
 	}
 }
 
+// latest returns a key's last version with its patches applied, unless a range deletion has come after that.
+func (m *merger) latest(key string) (_ version, found bool) {
+	live := slices.DeleteFunc(m.versions[key], func(v version) bool {
+		return slices.ContainsFunc(m.deleted, func(d dated) bool { return d.seq > v.seq && d.Contains(key) })
+	})
+	if len(live) == 0 || key >= m.in.End {
+		return version{}, false
+	}
+	slices.SortFunc(live, func(a, b version) int { return cmp.Compare(b.seq, a.seq) })
+	if !live[0].patch {
+		return live[0], true
+	}
+	var values chain
+	for _, v := range live {
+		if v.value != nil {
+			values = append(values, v.value)
+		}
+		if !v.patch {
+			break
+		}
+	}
+	_, merged := values.appendMerged(nil, true)
+	return version{seq: live[0].seq, value: merged, values: values}, true
+}
+
+// result may be called only once.
 func (m *merger) result() (map[string][]byte, Page) {
-	records, page := map[string][]byte{}, Page{Next: m.in.End, seqs: map[string]pebble.SeqNum{}}
-	for key, v := range m.newest {
-		if key < m.in.End && !slices.ContainsFunc(m.deleted, func(d dated) bool { return d.seq > v.seq && d.Start <= key && key < d.End }) {
+	records, page := map[string][]byte{}, Page{Next: m.in.End, Patches: map[string][][]byte{}, seqs: map[string]pebble.SeqNum{}}
+	for key := range m.versions {
+		v, found := m.latest(key)
+		switch {
+		case !found:
+		case checkRow([]byte(key), v.value) == nil:
 			records[key], page.seqs[key] = v.value, v.seq
+		default: // it has no sequence number, so it counts as shadowed
+			m.doubtful = append(m.doubtful, dated{statemachine.Only(key), v.seq})
+			page.Patches[key] = v.values.toLatest()
+			if earlier := v.value[len(brokenMark):]; len(earlier) > 0 {
+				records[key] = earlier
+			}
 		}
 	}
 	for _, bad := range m.doubtful {

@@ -238,7 +238,7 @@ func (b *Buffer) CommitReleases(key string, value []byte) (committed bool) {
 
 	writes, bytes, history := map[string]write{}, 0, int64(0)
 	for _, w := range b.sorted(func(string) bool { return true }) {
-		writes[w.key], bytes = write{w.value, len(others)}, bytes+len(w.key)+len(w.value)
+		writes[w.key], bytes = write{w.value, len(others), w.patch}, bytes+len(w.key)+len(w.value)
 		if isHeld(w.key) {
 			history += int64(len(w.key) + len(w.value))
 		}

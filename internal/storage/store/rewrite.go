@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 
@@ -52,7 +53,8 @@ func (s *Store) Rewrite(table TableFile) (doubts []statemachine.Interval, _ erro
 	if err := errors.Join(err, w.Close()); err != nil {
 		return nil, err
 	}
-	if doubts = s.undeleted(table, skipped); len(doubts) > 0 {
+	doubts = s.undeleted(table, skipped)
+	if doubts = statemachine.Union(append(doubts, s.severed(skipped)...)); len(doubts) > 0 {
 		return doubts, nil
 	}
 	if err := s.pad(draft, old.Size()); err != nil {
@@ -80,6 +82,17 @@ func (s *Store) undeleted(table TableFile, intervals []statemachine.Interval) (r
 		}
 	}
 	return statemachine.Union(rest)
+}
+
+// severed returns the rows that come just before some skipped intervals, and that have lost their bases. One row's values may span two blocks.
+func (s *Store) severed(skipped []statemachine.Interval) (rows []statemachine.Interval) {
+	for _, in := range skipped {
+		key := strings.TrimSuffix(in.Start, "\x00")
+		if last, found := s.mergeFiles(statemachine.Only(key), math.MaxInt).latest(key); found && checkRow([]byte(key), last.value) != nil {
+			rows = append(rows, statemachine.Only(key))
+		}
+	}
+	return rows
 }
 
 // copyReadable returns the intervals of which it has left something out.

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -25,8 +26,30 @@ type wideRow struct {
 	cells   []string
 }
 
+var wideTable = must.Get(schema.Compile(schema.Definition{Name: "t", PrimaryKey: []string{"a"}, Columns: []schema.Column{
+	{Name: "a", Type: schema.String}, {Name: "b", Type: schema.Bytes}, {Name: "c", Type: schema.Bytes},
+	{Name: "d", Type: schema.Bytes}, {Name: "e", Type: schema.Bytes}, {Name: "f", Type: schema.Bytes},
+}}))
+
+func (r wideRow) row() schema.Row { return schema.Row(strings.Join(r.cells, "")) }
+
+// headBytes varies, as it may in a range's records.
+func headBytes(version uint64) int { return timestampBytes + int(version%3) }
+
 func (r wideRow) record() []byte {
-	return append(binary.BigEndian.AppendUint64(nil, r.version), strings.Join(r.cells, "")...)
+	head := append(binary.BigEndian.AppendUint64(nil, r.version), "more"...)
+	head[0] = byte(r.version % 3 << 6)
+	return append(head[:headBytes(r.version)], r.row()...)
+}
+
+func decodeWideRow(record []byte) (r wideRow) {
+	r.version = binary.BigEndian.Uint64(record) << 8 >> 8
+	for rest := record[headBytes(r.version):]; len(rest) > 0; {
+		var cell []byte
+		cell, rest = wideTable.CutCell(len(r.cells), rest)
+		r.cells = append(r.cells, string(cell))
+	}
+	return r
 }
 
 // rowWriter makes random changes to the rows of a store, and remembers what they should lead to.
@@ -71,7 +94,11 @@ func (w *rowWriter) someCell(most int) string {
 	for i := range cell {
 		cell[i] = byte(w.Uint32())
 	}
-	return string(cell)
+	return cellOf(string(cell))
+}
+
+func cellOf(text string) string {
+	return string(binary.AppendUvarint(nil, uint64(len(text))<<2)) + text
 }
 
 func (w *rowWriter) next(key string, cells []string) wideRow {
@@ -99,7 +126,9 @@ func (w *rowWriter) change(key string) {
 	w.write(key, old, w.next(key, cells))
 }
 
-func (w *rowWriter) write(key string, _, row wideRow) { w.buffer.Set(key, row.record()) }
+func (w *rowWriter) write(key string, old, row wideRow) {
+	w.buffer.Patch(key, row.record(), statemachine.Change{Table: wideTable, Base: base.Timestamp(old.version), Old: old.row(), New: row.row()})
+}
 
 func (w *rowWriter) forgetSome() statemachine.Interval {
 	first := w.IntN(w.keys)
@@ -339,7 +368,7 @@ func TestEveryReaderOfRowsAgreesWithAModelAfterAPowerCutAtEachWrite(t *testing.T
 			again := newRowWriter(after, uint64(i), w.keys)
 			again.versions = math.MaxUint32
 			for key, record := range want {
-				again.rows[key] = wideRow{binary.BigEndian.Uint64([]byte(record)), []string{"", "", record[8:], "", "", ""}}
+				again.rows[key] = decodeWideRow([]byte(record))
 				again.change(key)
 			}
 			again.commit()
@@ -429,6 +458,10 @@ func TestNoReaderTakesAWrongRowFromAmongBadBlocks(t *testing.T) {
 		frozen, view := s.FreezeFiles(), s.View()
 		certain, _ := frozen.Page(allRows, math.MaxInt)
 		w.mustOwnUp(t, name("a frozen page"), certain, allRows.Start)
+		for _, key := range certain.Keys {
+			got, err := w.buffer.Load(key)
+			must.Equal(t, name("whether a lookup finds the certain row "+key), err == nil && string(got) == want[key], true)
+		}
 		for _, key := range certain.Deleted {
 			must.Equal(t, name("the row that a frozen page calls deleted"), want[key], "")
 		}

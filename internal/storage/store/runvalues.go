@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -192,12 +193,16 @@ func (s *Store) followPointers(m *merger, reader *runs.Reader) {
 		}
 		return bytes.Clone(value), err == nil
 	}
-	for key, v := range m.newest {
+	for key, all := range m.versions {
+		if !allBuckets.Contains(key) {
+			continue
+		}
+		v := slices.MaxFunc(all, func(a, b version) int { return cmp.Compare(a.seq, b.seq) })
 		if value, readable := read(key, v.value); readable {
 			v.value = value
-			m.newest[key] = v
+			m.versions[key] = []version{v}
 		} else {
-			delete(m.newest, key)
+			delete(m.versions, key)
 			m.doubtful = append(m.doubtful, dated{statemachine.Only(key), v.seq})
 		}
 	}

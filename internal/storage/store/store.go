@@ -60,6 +60,7 @@ type Store struct {
 	rows      *rowCache
 	preloader *preloader
 	fresh     *freshness
+	patches   *patchCounts
 	repeats   *repeatFilter
 	reclaimer *reclaimer
 	sweeper   *sweeper
@@ -127,7 +128,7 @@ func Open(cfg Config) (*Store, error) {
 		cfg.suspects = new(suspectBlocks)
 	}
 	unit := unitBytes(cfg)
-	s := &Store{cfg: cfg, repeats: newRepeatFilter(), preloader: newPreloader(), sweeper: newSweeper()}
+	s := &Store{cfg: cfg, patches: newPatchCounts(), repeats: newRepeatFilter(), preloader: newPreloader(), sweeper: newSweeper()}
 	s.buckets.least, s.buckets.written = unit/largeBucketPart, map[string]int64{}
 	s.pacer.compactionGate.memory = cfg.Memory
 	s.options = options(cfg, unit, &s.pacer, &s.buckets)
@@ -142,6 +143,7 @@ func Open(cfg Config) (*Store, error) {
 		cfg.checkJob(info.Err)
 		cfg.Logger.Debug("flushed", "what", info)
 		s.fresh.noteFlush(info)
+		s.patches.reset()
 		s.unflushed.after(s.fresh.flushed.Load())
 		s.reclaimer.nudge()
 	}

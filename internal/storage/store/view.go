@@ -139,7 +139,7 @@ func (v *View) ScanAsFarAsItCan(start, end string, yield func(key, value []byte)
 func scanWith(iter *pebble.Iterator, start, end string, yield func(key, value []byte) bool) error {
 	iter.SetBounds([]byte(start), []byte(end))
 	for ok := iter.First(); ok; ok = iter.Next() {
-		if value, err := iter.ValueAndErr(); err != nil || !yield(iter.Key(), value) {
+		if value, err := valueAt(iter); err != nil || !yield(iter.Key(), value) {
 			return err
 		}
 	}
@@ -160,6 +160,7 @@ func (v *View) Peek(key string, yield func(value []byte)) {
 	}
 	v.store.check(err)
 	defer closer.Close()
+	v.store.check(checkRow([]byte(key), value))
 	yield(value)
 }
 

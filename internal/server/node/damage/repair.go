@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -30,6 +31,7 @@ func (h *Handler) Repair(host *replica.Host) {
 		return
 	}
 	var bad []store.TableFile
+	var broken []statemachine.Interval
 	var damagedFor, completeFor time.Duration
 	searched, replicas := false, host.Replicas()
 	for pause, waited := firstRepairPause, time.Duration(0); wait.For(h.life, firstRepairPause) == nil; {
@@ -47,7 +49,7 @@ func (h *Handler) Repair(host *replica.Host) {
 		}
 		var err error
 		if !searched {
-			bad, err = h.findBadTables(host.Store)
+			bad, broken, err = h.findDamage(host.Store)
 			searched = err == nil
 		}
 		var hidden []statemachine.Interval
@@ -56,6 +58,12 @@ func (h *Handler) Repair(host *replica.Host) {
 			hidden, err = append(hidden, needed...), cmp.Or(err, failure)
 			return failure == nil
 		})
+		if len(broken) > 0 {
+			broken = mendBrokenRows(host, broken)
+		}
+		if len(broken) > 0 {
+			hidden, err = append(hidden, broken...), cmp.Or(err, stillNeeded(broken))
+		}
 		host.NoteUnmended(hidden)
 		if _, complete = h.outlook(); err == nil && complete && completeFor > patience {
 			if err = h.cfg.Folder.ClearBadBlock(); err == nil {
@@ -82,15 +90,33 @@ func (h *Handler) outlook() (patience time.Duration, complete bool) {
 	return rebuildPatience, complete
 }
 
-func (h *Handler) findBadTables(db *store.Store) (bad []store.TableFile, _ error) {
+// findDamage looks for broken rows only if every file is sound, since a bad block would stop that search.
+func (h *Handler) findDamage(db *store.Store) (bad []store.TableFile, broken []statemachine.Interval, err error) {
+	pace := func(bytes int) error { return h.permitScrub(h.life, bytes) }
 	for _, table := range db.TableFiles() {
-		if err := db.ScrubTable(table, func(bytes int) error { return h.permitScrub(h.life, bytes) }); store.IsCorrupt(err) {
+		if err := db.ScrubTable(table, pace); store.IsCorrupt(err) {
 			bad = append(bad, table)
 		} else if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return bad, nil
+	if len(bad) == 0 {
+		broken, err = db.BrokenRows(record.WholeSpace(statemachine.RowSpace), pace)
+	}
+	return bad, broken, err
+}
+
+// mendBrokenRows returns those that are left.
+func mendBrokenRows(host *replica.Host, broken []statemachine.Interval) []statemachine.Interval {
+	host.MendWithin(host.DeleteUnowned(broken))
+	return slices.DeleteFunc(broken, func(row statemachine.Interval) bool {
+		still, err := host.Store.BrokenRows(row, func(int) error { return nil })
+		return err == nil && len(still) == 0
+	})
+}
+
+func stillNeeded(doubts []statemachine.Interval) error {
+	return fmt.Errorf("%w. The first is at the key %q", errStillNeeded, doubts[0].Start)
 }
 
 func dropBadBlocks(host *replica.Host, table store.TableFile) (needed []statemachine.Interval, _ error) {
@@ -100,7 +126,7 @@ func dropBadBlocks(host *replica.Host, table store.TableFile) (needed []statemac
 		doubts, err = host.Store.Rewrite(table)
 	}
 	if len(doubts) > 0 {
-		return doubts, fmt.Errorf("%w. The first is at the key %q", errStillNeeded, doubts[0].Start)
+		return doubts, stillNeeded(doubts)
 	}
 	return nil, err
 }

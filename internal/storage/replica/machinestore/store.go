@@ -81,10 +81,20 @@ func (s *Store) check(err error) {
 
 // Set implements [statemachine.Store].
 func (s *Store) Set(key string, value []byte) {
+	s.countWrite(value)
+	s.Buffer.Set(key, value)
+}
+
+// Patch implements [statemachine.Patcher].
+func (s *Store) Patch(key string, value []byte, change statemachine.Change) {
+	s.countWrite(value)
+	s.Buffer.Patch(key, value, change)
+}
+
+func (s *Store) countWrite(value []byte) {
 	if s.index != 0 {
 		s.turn.count(len(value))
 	}
-	s.Buffer.Set(key, value)
 }
 
 func (s *Store) getForCommand(key string) []byte {

@@ -43,6 +43,7 @@ func (v *view) read(in statemachine.Interval) peerview.Excerpt {
 		maps.Copy(all.Known, e.Known)
 		maps.Copy(all.Unknown, e.Unknown)
 		maps.Copy(all.Beneath, e.Beneath)
+		maps.Copy(all.Patches, e.Patches)
 		all.Holes, in.Start = append(all.Holes, e.Holes...), next
 	}
 	return all

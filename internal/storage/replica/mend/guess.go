@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/storage/replica/peerview"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/store"
 )
 
 // A bad block may have had a later version of each record that lies beneath it, but seldom had.
@@ -16,16 +17,21 @@ import (
 func (t *taking) guess(part statemachine.Audit, e peerview.Excerpt) peerview.Excerpt {
 	gaps := statemachine.Union(lacking(e))
 	var beneath []map[string][]byte
+	patches := map[string][][]byte{}
 	for _, v := range t.upToGoal {
 		found := map[string][]byte{}
 		for _, gap := range gaps {
-			maps.Copy(found, v.read(gap).Beneath)
+			read := v.read(gap)
+			maps.Copy(found, read.Beneath)
+			for key, some := range read.Patches {
+				patches[key] = append(patches[key], some...)
+			}
 		}
 		if maps.DeleteFunc(found, func(key string, _ []byte) bool { _, known := e.Known[key]; return known }); len(found) > 0 {
 			beneath = append(beneath, found)
 		}
 	}
-	for _, preferred := range beneath {
+	for _, preferred := range slices.Concat(beneath, patched(beneath, patches)) {
 		guesses := map[string][]byte{}
 		for _, found := range append(slices.Clip(beneath), preferred) {
 			maps.Copy(guesses, found)
@@ -44,6 +50,29 @@ func (t *taking) guess(part statemachine.Audit, e peerview.Excerpt) peerview.Exc
 		}
 	}
 	return e
+}
+
+// patched returns each view's versions as any view's patches leave them. One replica may have lost a row's base, and another its patch.
+func patched(beneath []map[string][]byte, patches map[string][][]byte) (all []map[string][]byte) {
+	made := map[string][]byte{}
+	for key, some := range patches {
+		for _, patch := range some { // those of the latest view come last
+			for _, found := range beneath {
+				if record := store.TryPatch(found[key], patch); record != nil {
+					made[key] = record
+				}
+			}
+		}
+	}
+	if len(made) == 0 {
+		return nil
+	}
+	for _, found := range beneath {
+		found = maps.Clone(found)
+		maps.Copy(found, made)
+		all = append(all, found)
+	}
+	return all
 }
 
 // valuesOf leaves out the keys that have no record.

@@ -18,11 +18,13 @@ type Excerpt struct {
 	Holes   []statemachine.Interval // where bad blocks may hide further keys
 	// Beneath has the last versions that can be read of some unknown keys.
 	Beneath map[string][]byte
+	// Patches is [store.Page.Patches].
+	Patches map[string][][]byte
 }
 
 // NewExcerpt returns one that names no key.
 func NewExcerpt(holes ...statemachine.Interval) Excerpt {
-	return Excerpt{map[string][]byte{}, map[string]bool{}, holes, map[string][]byte{}}
+	return Excerpt{map[string][]byte{}, map[string]bool{}, holes, map[string][]byte{}, map[string][][]byte{}}
 }
 
 // IsWhole reports whether all of the interval's records are known.
@@ -33,6 +35,7 @@ const (
 	keyAndValue = iota
 	unknownKey
 	endsOfHole
+	keyAndPatch // which earlier releases pass over
 )
 
 // PageAround returns the first records of an interval on one node, which goes on past its bad blocks, and the key at which to go on.
@@ -50,6 +53,8 @@ func (r *Reader) PageAround(node base.NodeID, in statemachine.Interval) (_ Excer
 			if e.Unknown[key] = true; len(pair[1].Data) > 0 {
 				e.Beneath[key] = pair[1].Data
 			}
+		case keyAndPatch:
+			e.Patches[key] = append(e.Patches[key], pair[1].Data)
 		case endsOfHole:
 			e.Holes = append(e.Holes, statemachine.Interval{Start: key, End: string(pair[1].Data)})
 		}
@@ -74,6 +79,11 @@ func (v *View) pageAround(start, end []byte) raftpb.Message {
 	}
 	for key, value := range uncertain {
 		add(unknownKey, key, value)
+	}
+	for key, patches := range page.Patches {
+		for _, patch := range patches {
+			add(keyAndPatch, key, patch)
+		}
 	}
 	for _, hole := range statemachine.Union(page.Doubtful) {
 		add(endsOfHole, hole.Start, []byte(hole.End))

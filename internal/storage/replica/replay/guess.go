@@ -103,4 +103,6 @@ func (s *guessingStore) Set(key string, value []byte) {
 	s.Buffer.Set(key, value)
 }
 
+func (s *guessingStore) Patch(key string, value []byte, _ statemachine.Change) { s.Set(key, value) }
+
 func (s *guessingStore) Delete(key string) { s.Set(key, nil) }

@@ -22,7 +22,7 @@ import (
 // NewStore returns a real store in memory, which lasts until the test ends.
 func NewStore(t testing.TB) *store.Store {
 	db := must.Get(store.Open(store.Config{
-		FS: vfs.NewMem(), Dir: "store", CacheBytes: 8 << 20,
+		FS: vfs.NewMem(), Dir: "store", CacheBytes: 8 << 20, Version: func() base.Version { return base.LatestVersion },
 		Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
 	}))
 	t.Cleanup(func() { must.Do(db.Close()) })

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"sync"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+)
+
+const (
+	// patchesSince is the first version whose releases can read patches. Each node decides for itself which writes become one.
+	patchesSince base.Version = 6
+	// A patch makes reads look further, so it is used only if it saves half of the record, and leastSavedBytes more.
+	leastSavedBytes = 64
+	// mostUnflushedPatches bounds the patches that lie on a row from between two flushes. A flush makes one of them all.
+	mostUnflushedPatches = 16
+)
+
+// Patch implements [statemachine.Patcher]. The buffer and the row cache keep the whole record, and only the database gets a patch.
+func (b *Buffer) Patch(key string, value []byte, change statemachine.Change) {
+	b.set(key, value, b.patchFor(key, value, change))
+}
+
+// takesPatches is false for a damaged store, where a whole row is the way to get a bad block out of a read's way.
+func (s *Store) takesPatches() bool {
+	return !s.cfg.Damaged && s.cfg.Version != nil && s.cfg.Version() >= patchesSince
+}
+
+// patchFor returns what makes a record from the one that the database has, or nil if it should be written whole.
+func (b *Buffer) patchFor(key string, value []byte, change statemachine.Change) []byte {
+	mostBytes := len(value)/2 - leastSavedBytes
+	if mostBytes <= 0 || !b.store.takesPatches() {
+		return nil
+	}
+	earlier, buffered := b.writes[key]
+	if buffered && earlier.patch == nil {
+		return nil
+	}
+	var timestamp [timestampBytes]byte
+	binary.BigEndian.PutUint64(timestamp[:], uint64(change.Base))
+	p := patch{base: nameOf(timestamp[:]), baseRowBytes: len(change.Old), checksum: checksumOf(value), head: value[:len(value)-len(change.New)]}
+	const usualBytes = 64
+	encoded, ok := change.Table.AppendSplice(p.append(make([]byte, 0, usualBytes)), change.Old, change.New, mostBytes)
+	if ok && buffered {
+		encoded, ok = appendComposed(make([]byte, 0, usualBytes), earlier.patch, encoded)
+	}
+	if !ok || len(encoded) > mostBytes {
+		return nil
+	}
+	return encoded
+}
+
+// patchCounts has how many patches each row has been given since the last flush ended, or it was last written whole for that reason.
+type patchCounts struct {
+	seed maphash.Seed
+
+	mu     sync.Mutex
+	byHash map[uint32]uint8
+}
+
+func newPatchCounts() *patchCounts {
+	return &patchCounts{seed: maphash.MakeSeed(), byHash: map[uint32]uint8{}}
+}
+
+// limit counts the patches of a batch, and takes away those that are too many. It returns the size of what is left to write.
+func (c *patchCounts) limit(writes []keyedWrite) (bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range writes {
+		w := &writes[i]
+		if w.patch != nil && !c.admit(w.key) {
+			w.patch = nil
+		}
+		if w.patch != nil {
+			bytes += len(w.key) + len(w.patch)
+		} else {
+			bytes += len(w.key) + len(w.value)
+		}
+	}
+	return bytes
+}
+
+func (c *patchCounts) admit(key string) bool {
+	hash := uint32(maphash.String(c.seed, key))
+	if c.byHash[hash] == mostUnflushedPatches {
+		delete(c.byHash, hash)
+		return false
+	}
+	c.byHash[hash]++
+	return true
+}
+
+func (c *patchCounts) reset() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.byHash = map[uint32]uint8{}
+}
