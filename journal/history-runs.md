@@ -68,8 +68,6 @@ Version 5 has no runs, and is otherwise the same build. These are single runs on
 
 **The target of 8% is missed by a little.** Writing the old rows once is 7.6% here, and the rest is their keys, which take room in the memtables and are still compacted. For narrow rows the keys are most of what is left.
 
-NIGHT
-
 **Costs.** A value is compressed by itself, where a block of Pebble's had several. In `BenchmarkHistoryOnDisk`, a narrow row took 143 to 158 bytes in history against 129 in the table, and a wide one 1,550 to 1,700 against 1,580.
 Runs wait in memory for their sync: usually up to half a memtable, and at most two. Each flush syncs one file for every replica and bucket that has grown, which has not been measured with a thousand replicas.
 
