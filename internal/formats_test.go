@@ -25,14 +25,14 @@ import (
 
 var (
 	freeze      = flag.Bool("freeze", false, "record the formats of the latest version, which is being released")
-	encodedType = regexp.MustCompile(`(?m)^func \(z \*?(\w+)\) MarshalMsg`)
+	encodedType = regexp.MustCompile(`(?m)^func \(\w \*?(\w+)\) MarshalMsg`)
 )
 
-// encodedStructs returns the fields of each struct that has a generated codec, by its folder and name.
+// encodedStructs returns the fields of each struct that has a generated codec, and of the descriptor, by its folder and name.
 func encodedStructs() map[string][]*ast.Field {
 	all := map[string][]*ast.Field{}
 	must.Do(filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
-		if filepath.Base(path) != "codec_gen.go" {
+		if name := filepath.Base(path); name != "codec_gen.go" && name != "descriptor_codec.go" {
 			return err
 		}
 		dir, declared := filepath.Dir(path), map[string][]*ast.Field{}

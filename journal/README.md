@@ -60,6 +60,7 @@ Some entries keep words that the code and the manual no longer use.
 | [virtual-file](virtual-file.md) | Serving an export as a file that stock tools can resume | |
 | [export-nodes](export-nodes.md) | Moving the partners' work off the storage nodes | |
 | [learners](learners.md) | Observers, which hold the ranges' rows on export nodes | |
+| [second-observer](second-observer.md) | A second observer of each range, so that a lost zone costs the voters no scan | |
 | [serving-pieces](serving-pieces.md) | Rendering, caching and sending pieces | The parts about the worker |
 | [export-tier](export-tier.md) | What sixteen export nodes waited for, batches of pieces, and shared calls to the meta leader | |
 | [sharing-scans](sharing-scans.md) | Patches, with which different instants share one rendering | The parts about the worker |

@@ -43,8 +43,29 @@ type Descriptor struct {
 	// inherit it. Of two descriptors that share a key, the higher generation is the newer.
 	Generation uint32
 	Replicas   []Replica
-	// Observer is the export node that should keep a copy, or zero. It is no member of the Raft group.
-	Observer NodeID
+	// Observer and SecondObserver are as in [Observers].
+	Observer       NodeID
+	SecondObserver NodeID `since:"6"`
+}
+
+// Observers names the export nodes that should keep a copy of a range. They are no members of its Raft group.
+// Zero is none, and there is no second without a first.
+type Observers struct{ First, Second NodeID }
+
+// Has reports whether a node is one of the observers.
+func (o Observers) Has(node NodeID) bool { return node != 0 && (node == o.First || node == o.Second) }
+
+// Nodes lists the observers in order.
+func (o Observers) Nodes() []NodeID {
+	return slices.DeleteFunc([]NodeID{o.First, o.Second}, func(node NodeID) bool { return node == 0 })
+}
+
+// Observers returns the range's observers.
+func (d Descriptor) Observers() Observers { return Observers{d.Observer, d.SecondObserver} }
+
+// SetMembers changes the replicas and the observers.
+func (d *Descriptor) SetMembers(replicas []Replica, o Observers) {
+	d.Replicas, d.Observer, d.SecondObserver = replicas, o.First, o.Second
 }
 
 // FirstGeneration is the generation of a range that has never split or moved.

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Span Replica Expulsion Descriptor Totals Size
+//msgp:vartuple Span Replica Expulsion Totals Size
 
 // NodeID names one store. A node that comes back without its data gets a new one.
 type NodeID uint32

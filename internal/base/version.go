@@ -13,3 +13,6 @@ const OldestVersion Version = 4
 
 // LatestVersion is the last that this release knows.
 const LatestVersion Version = 6
+
+// SecondObserversSince is the version from which a range may have a second observer.
+const SecondObserversSince Version = 6

@@ -11,10 +11,10 @@ import (
 
 // site is where a range that splits off no other is to begin.
 type site struct {
-	holders  []base.NodeID
-	demoted  []base.NodeID // those of them that begin without a vote
-	short    []base.NodeID // those of them that are short of disk
-	observer base.NodeID
+	holders   []base.NodeID
+	demoted   []base.NodeID // those of them that begin without a vote
+	short     []base.NodeID // those of them that are short of disk
+	observers base.Observers
 }
 
 // siteFor places one more range of a table, which is zero for a new one.
@@ -23,7 +23,7 @@ func (l *Leader) siteFor(table base.TableID) (at site, _ *base.Error) {
 	s.storage = slices.DeleteFunc(s.storage, func(n meta.Node) bool { return n.Lost })
 	l.mu.Lock()
 	nodes, ranges, _ := l.forPlanner(s)
-	sets, exportNodes, short := l.sets, l.plannerNodes(meta.ExportNode.Among(s.members)), map[base.NodeID]bool{}
+	sets, exportNodes, short := l.sets, l.exporters(s), map[base.NodeID]bool{}
 	for id, r := range l.nodes {
 		short[id] = PressureOf(r.load) >= NoNewPins
 	}
@@ -34,7 +34,7 @@ func (l *Leader) siteFor(table base.TableID) (at site, _ *base.Error) {
 	if table == 0 {
 		at.holders = placement.First(nodes, ranges, s.replicas)
 	} else {
-		at.holders, at.observer = placement.Fresh(sets, nodes, ranges, table, s.replicas), placement.FreshObserver(exportNodes, ranges, table)
+		at.holders, at.observers = placement.Fresh(sets, nodes, ranges, table, s.replicas), placement.FreshObservers(exportNodes, ranges, table)
 	}
 	for _, n := range nodes {
 		if n.Silent && slices.Contains(at.holders, n.ID) { // Fresh leaves a majority that is up
@@ -82,6 +82,7 @@ func (l *Leader) addPart(ctx context.Context, c *meta.Command) (meta.Result, err
 	if refusal != nil {
 		return meta.Result{Err: refusal}, nil //nolint:nilerr // a refusal is an answer, and an error would mean that the term is over
 	}
-	d.Generation, d.Replicas, d.Observer = base.FirstGeneration, meta.FirstReplicas(at.holders, at.demoted), at.observer
+	d.Generation = base.FirstGeneration
+	d.SetMembers(meta.FirstReplicas(at.holders, at.demoted), at.observers)
 	return l.propose(ctx, c)
 }

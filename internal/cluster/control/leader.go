@@ -45,6 +45,8 @@ type Config struct {
 	DeadAfter   time.Duration // how long a node may be silent before its replicas are rebuilt
 	// ExportDeadAfter, unless it is zero, takes its place for export nodes.
 	ExportDeadAfter time.Duration
+	// OneObserver gives no range a second observer.
+	OneObserver bool
 }
 
 // Leader leads the meta group for one Raft term.

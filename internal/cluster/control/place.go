@@ -128,6 +128,18 @@ func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
 	return nodes
 }
 
+// exporters describes the export nodes to the planner. The caller holds l.mu.
+func (l *Leader) exporters(s situation) placement.Exporters {
+	e := placement.Exporters{Nodes: l.plannerNodes(meta.ExportNode.Among(s.members)), Held: map[base.NodeID]int{}}
+	e.Seconds = !l.OneObserver && l.Book.Transport.Version() >= base.SecondObserversSince
+	for _, n := range e.Nodes {
+		if r := l.nodes[n.ID]; r != nil {
+			e.Held[n.ID] = r.load.Replicas
+		}
+	}
+	return e
+}
+
 // place enters what leaders have reported in the range map, and starts the moves that follow from it.
 func (l *Leader) place() {
 	l.noteCrashes()
@@ -153,7 +165,7 @@ func (l *Leader) place() {
 	live := l.livenessIn(s)
 	l.reviewOutages(s, live)
 	nodes, ranges, busy := l.forPlanner(s)
-	exportNodes := l.plannerNodes(meta.ExportNode.Among(s.members))
+	exportNodes := l.exporters(s)
 	l.mu.Unlock()
 	sets := l.sets.Arrange(nodes, ranges) // without the lock, which heartbeats need
 	moves := placement.Plan(sets, live, nodes, ranges)
@@ -185,7 +197,11 @@ func (l *Leader) carryOut(move placement.Move, report *rangeReport) {
 	var err error
 	var leader base.NodeID
 	for _, step := range move.Steps() {
-		after, err = l.Router.ChangeMembers(l.ctx, move.Range, route.Members{Add: step.Add, Remove: cmp.Or(step.Remove, step.Replacing), Lead: step.Lead, Demote: step.Demote, Observer: step.Observer})
+		change := route.Members{Add: step.Add, Remove: cmp.Or(step.Remove, step.Replacing), Lead: step.Lead, Demote: step.Demote}
+		if o := step.Observers; o != nil {
+			change.Observer, change.SecondObserver = &o.First, o.Second
+		}
+		after, err = l.Router.ChangeMembers(l.ctx, move.Range, change)
 		if err != nil {
 			break
 		}

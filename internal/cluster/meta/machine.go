@@ -132,8 +132,8 @@ func (m *Machine) noteRevocation() { m.revoked.Store(uint64(m.Catalog.Version)) 
 func (m *Machine) Descriptor() base.Descriptor { return m.State.Descriptor }
 
 // SetMembers implements [statemachine.Machine].
-func (m *Machine) SetMembers(replicas []base.Replica, observer base.NodeID) {
-	m.State.Descriptor.Replicas, m.State.Descriptor.Observer = replicas, observer
+func (m *Machine) SetMembers(replicas []base.Replica, observers base.Observers) {
+	m.State.Descriptor.SetMembers(replicas, observers)
 	m.State.Descriptor.Generation++
 }
 

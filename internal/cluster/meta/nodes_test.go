@@ -32,7 +32,7 @@ func TestOnlyAClusterThatNeverHadThreeVotersGoesBackToTwoNodes(t *testing.T) {
 			for n := 2; n <= 3; n++ {
 				r.expect("", Command{Join: &Node{Addr: fmt.Sprint("a:", n), Token: fmt.Sprint(n)}})
 			}
-			r.SetMembers(c.meta, 0)
+			r.SetMembers(c.meta, base.Observers{})
 			if c.table != nil {
 				r.Ranges[0].Descriptor.Replicas = c.table
 			}

@@ -59,7 +59,7 @@ func (p *planner) emptiest(t *tally, want int) (chosen []base.NodeID) {
 	return chosen
 }
 
-// FreshObserver returns the export node that should observe one more range of a table, or zero.
-func FreshObserver(export []Node, ranges []Range, table base.TableID) base.NodeID {
+// FreshObservers returns the export nodes that should observe one more range of a table.
+func FreshObservers(export Exporters, ranges []Range, table base.TableID) base.Observers {
 	return newObserverPlanner(export, ranges).choose(Range{Descriptor: base.Descriptor{Span: base.TableSpan(table)}}, 0, false)
 }

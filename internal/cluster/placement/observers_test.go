@@ -16,22 +16,11 @@ func exportNodes(count int) (nodes []Node) {
 	return nodes
 }
 
-// observe carries out plans for observers until one is empty, and returns how many moves they had.
+// observe carries out plans for one observer of each range until a plan is empty, and returns how many moves they had.
 func (c *cluster) observe(export []Node) (moved int) {
 	c.t.Helper()
-	for range 1000 {
-		moves := PlanObservers(c.nodes, export, c.ranges, nil)
-		if len(moves) == 0 {
-			return moved
-		}
-		for _, m := range moves {
-			must.Equal(c.t, "steps", m.Steps(), []Step{{Observer: m.Observer}})
-			c.ranges[m.Range.ID-2].Descriptor.Observer = *m.Observer
-		}
-		moved += len(moves)
-	}
-	c.t.Fatal("the plans never end")
-	return 0
+	moved, _ = c.settleObservers(Exporters{Nodes: export})
+	return moved
 }
 
 func observersByNode(ranges []Range) map[base.NodeID]int {
@@ -111,8 +100,8 @@ func TestObserversWaitForOtherMovesAndSkipTheMetaGroup(t *testing.T) {
 	c.ranges[0].Moving = &Move{Add: 2}
 	c.ranges[1].Leader = 0
 	c.ranges = append(c.ranges, Range{Descriptor: base.Descriptor{ID: base.MetaRange}, Leader: 1})
-	moves := PlanObservers(c.nodes, exportNodes(1), c.ranges, []Move{{Range: c.ranges[2].Descriptor}})
-	must.Equal(t, "moves", moves, []Move{{Range: c.ranges[3].Descriptor, Observer: new(base.NodeID(101))}})
+	moves := PlanObservers(c.nodes, Exporters{Nodes: exportNodes(1)}, c.ranges, []Move{{Range: c.ranges[2].Descriptor}})
+	must.Equal(t, "moves", moves, []Move{{Range: c.ranges[3].Descriptor, Observers: &base.Observers{First: 101}}})
 }
 
 func TestALostZoneTakesNoLongRunOfNeighbouringObservers(t *testing.T) {

@@ -47,26 +47,26 @@ type Range struct {
 }
 
 // Move is a change for one range: add a replica, then remove one; hand over
-// leadership; demote a voter; go to another set of nodes, of which the first will lead; or change its observer.
+// leadership; demote a voter; go to another set of nodes, of which the first will lead; or change its observers.
 type Move struct {
 	Range                     base.Descriptor
 	Add, Remove, Lead, Demote base.NodeID
 	Set                       []base.NodeID
 	Leavers                   []base.NodeID // goes with Set: whom each of its newcomers replaces
 	Swaps                     bool          // goes with Set: a newcomer never votes beside its leaver, at the price of a handover more
-	Observer                  *base.NodeID  // the new one, or zero for none
+	Observers                 *base.Observers
 }
 
 // Step is a part of a move. Exactly one field is set, but for Replacing, which goes with Add.
 type Step struct {
 	Add, Remove, Lead, Demote base.NodeID
 	Replacing                 base.NodeID // loses its vote as the newcomer gets one
-	Observer                  *base.NodeID
+	Observers                 *base.Observers
 }
 
 // Steps returns the move's steps in order. During them the range never has too few working replicas, and has at most one too many.
 func (m Move) Steps() []Step {
-	steps := []Step{{}, {Remove: m.Remove}, {Lead: m.Lead}, {Observer: m.Observer}, {Demote: m.Demote}}
+	steps := []Step{{}, {Remove: m.Remove}, {Lead: m.Lead}, {Observers: m.Observers}, {Demote: m.Demote}}
 	if m.Add != 0 {
 		steps[0] = Step{Add: m.Add, Replacing: m.Remove}
 	}

@@ -104,7 +104,7 @@ func (s Situation) absent(replicas []Replica) []base.NodeID {
 		named = append(named, c.Descriptor)
 	}
 	for _, d := range named {
-		nodes = append(nodes, d.Observer)
+		nodes = append(nodes, d.Observers().Nodes()...)
 		for _, member := range d.Replicas {
 			nodes = append(nodes, member.ID.Node())
 		}

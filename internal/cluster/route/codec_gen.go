@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Members) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -55,6 +55,11 @@ func (z *Members) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Demote.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Demote")
+		return
+	}
+	o, err = z.SecondObserver.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SecondObserver")
 		return
 	}
 	return
@@ -147,6 +152,14 @@ func (z *Members) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.SecondObserver.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SecondObserver")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -172,7 +185,7 @@ func (z *Members) Msgsize() (s int) {
 	} else {
 		s += z.CopyWithout.Msgsize()
 	}
-	s += z.Demote.Msgsize()
+	s += z.Demote.Msgsize() + z.SecondObserver.Msgsize()
 	return
 }
 

@@ -54,12 +54,12 @@ func (m *Map) Len() int {
 	return len(m.ranges)
 }
 
-// ObservedBy returns the ranges that name a node as their observer.
+// ObservedBy returns the ranges that name a node as an observer.
 func (m *Map) ObservedBy(node base.NodeID) (observed []base.Descriptor) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, r := range m.ranges {
-		if r.Descriptor.Observer == node && !r.Remnant {
+		if r.Descriptor.Observers().Has(node) && !r.Remnant {
 			observed = append(observed, r.Descriptor)
 		}
 	}

@@ -64,10 +64,12 @@ type response struct {
 type Members struct {
 	Range             base.RangeID
 	Add, Remove, Lead base.NodeID
-	Observer          *base.NodeID // the new one, or zero for none
+	Observer          *base.NodeID // the new first one, or zero for none
 	// CopyWithout changes nothing. It asks whether the range can be copied without that node, or without any that is down if it is zero.
 	CopyWithout *base.NodeID
 	Demote      base.NodeID
+	// SecondObserver goes with Observer.
+	SecondObserver base.NodeID `since:"6"`
 }
 
 // pieces asks for the pieces of an instant from a key up to End,

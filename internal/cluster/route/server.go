@@ -163,7 +163,7 @@ func (r *Router) serveMembers(rep *replica.Replica, body []byte) error {
 	case m.Demote != 0:
 		return rep.Demote(ctx, m.Demote)
 	case m.Observer != nil:
-		return rep.SetObserver(ctx, *m.Observer)
+		return rep.SetObservers(ctx, base.Observers{First: *m.Observer, Second: m.SecondObserver})
 	case m.CopyWithout != nil:
 		return rep.TryCopy(*m.CopyWithout)
 	case !rep.Leads():

@@ -2,6 +2,9 @@
 package metrics
 
 import (
+	"sync/atomic"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -20,8 +23,27 @@ type Set struct {
 	Patched    prometheus.Counter
 	Reused     prometheus.Counter
 	Retries    prometheus.Counter
-	Mismatches prometheus.Counter
+	Mismatches *Dated
+	Overtaken  prometheus.Counter
 	Downloads  prometheus.Gauge
+}
+
+// Dated is a counter that knows when it last rose.
+type Dated struct {
+	prometheus.Counter
+	last atomic.Pointer[time.Time]
+}
+
+// Inc adds one.
+func (d *Dated) Inc() {
+	d.last.Store(new(time.Now()))
+	d.Counter.Inc()
+}
+
+// RoseWithin reports whether [Dated.Inc] was called less than some time ago.
+func (d *Dated) RoseWithin(limit time.Duration) bool {
+	last := d.last.Load()
+	return last != nil && time.Since(*last) < limit
 }
 
 // New registers the figures with r, unless that is nil.
@@ -58,7 +80,8 @@ func New(r prometheus.Registerer, cacheBytes, standingBytes func() int64) *Set {
 		Patched:    counter("patched_pieces_total", "Pieces sent as another instant's rendering and patches."),
 		Reused:     counter("reused_bytes_total", "Bytes taken from the rendering of another instant or format, before compression."),
 		Retries:    counter("retries_total", "Times that a download had to wait and try again."),
-		Mismatches: counter("mismatches_total", "Renderings that did not match their totals, and were not sent."),
+		Mismatches: &Dated{Counter: counter("mismatches_total", "Renderings that did not match their totals, and were not sent.")},
+		Overtaken:  counter("overtaken_total", "Requests that turned to a range's other observer, since the one that was asked was slow."),
 		Downloads:  auto.NewGauge(prometheus.GaugeOpts{Name: "tidemark_export_downloads", Help: "Downloads in progress."}),
 	}
 }

@@ -221,14 +221,16 @@ func (s *Supplier) askSection(ctx context.Context, req piece.Request) (derived, 
 		return derived{}, err
 	}
 	section := sections.Extent(sections.Holding(req.From))
-	return s.askInTurn(ctx, func() meta.Node { return s.SectionHome(section.Span) }, func(node meta.Node) (derived, error) {
+	ask := func(ctx context.Context, node meta.Node) (derived, error) {
 		leave, err := s.calls.enter(ctx, callKind{node.ID, req.TS, req.From.Table(), recipe.orderName, wait.RankIn(ctx), req.Measure})
 		if err != nil {
 			return derived{}, err
 		}
 		defer leave()
 		return s.deriveAt(ctx, node, req)
-	})
+	}
+	home := func() meta.Node { return s.SectionHome(section.Span) }
+	return s.askInTurn(ctx, home, func(node meta.Node) (derived, error) { return s.askWithHelp(ctx, node, section.Span, ask) })
 }
 
 // askInTurn asks the best node. If that fails it asks the one that is best by then, and at last this one.
@@ -250,17 +252,6 @@ func (s *Supplier) askInTurn(ctx context.Context, best func() meta.Node, ask fun
 }
 
 func (s *Supplier) itself() meta.Node { return meta.Node{ID: s.source.Self()} }
-
-// SectionHome returns the node that keeps a section's sorted batches. That is the one with its observer if that works, so that no row crosses the network to be sorted.
-func (s *Supplier) SectionHome(section base.Span) meta.Node {
-	located, _ := s.source.Locate(section.Start)
-	for _, node := range s.source.LiveNodes() {
-		if node.ID == located.Descriptor.Observer && node.Role == meta.ExportNode && !s.peers.suspects(node) {
-			return node
-		}
-	}
-	return s.Home(piece.ID{Span: section})
-}
 
 func (s *Supplier) deriveAt(ctx context.Context, node meta.Node, req piece.Request) (derived, error) {
 	if node.ID == s.source.Self() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -14,11 +15,17 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
-// Load makes one attempt to put a piece into b: from its home, or failing that from the replicas.
+// Load makes one attempt to put a piece into b: from its home, from the node that takes the place of a home that fails, or else from the replicas.
 // If leaveCached is set and the piece is in this node's cache, it may leave it there instead.
 // Once it has begun to make the piece, it does not return just because ctx has ended.
 func (s *Supplier) Load(ctx context.Context, req piece.Request, b *piece.Buffer, leaveCached bool) (cache.Obtained, error) {
-	if home := s.Home(req.Piece()); home.ID != s.source.Self() {
+	var asked base.NodeID
+	for range 2 {
+		home := s.Home(req.Piece())
+		if home.ID == s.source.Self() || home.ID == asked {
+			break
+		}
+		asked = home.ID
 		borrow := func(ctx context.Context, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
 			return s.borrow(ctx, home, req, b)
 		}
@@ -167,7 +174,13 @@ func (s *Supplier) renderAnywhere(ctx context.Context, req piece.Request, b *pie
 	rewind()
 	for i, listed := 0, len(nodes); i < len(nodes); i++ {
 		node := nodes[i]
-		part, err := s.renderAt(ctx, node, req, b)
+		var part piece.Result
+		var err error
+		if i == 0 {
+			part, err = s.renderUnlessOvertaken(ctx, nodes, req, b)
+		} else {
+			part, err = s.renderAt(ctx, node, req, b)
+		}
 		if err == nil && (part.End <= req.From || part.End > req.Span.End) {
 			err = fmt.Errorf("the scan of keys %x to %x ended at %x", req.From, req.Span.End, part.End)
 		}
@@ -179,6 +192,8 @@ func (s *Supplier) renderAnywhere(ctx context.Context, req piece.Request, b *pie
 		}
 		if errors.Is(err, errSlowLink) && i < listed {
 			nodes = append(nodes, node) // the others may do no better
+		} else if errors.Is(err, errOvertaken) {
+			nodes, listed = slices.Insert(nodes, 2, node), listed+1 // it is still better than a voter
 		}
 		rewind()
 		failures = errors.Join(failures, fmt.Errorf("node %d: %w", node.ID, err))
@@ -253,8 +268,7 @@ func (s *Supplier) onExportNode() bool {
 }
 
 func (s *Supplier) awaitReplica(ctx context.Context, node meta.Node, req piece.Request, b *piece.Buffer) (piece.Result, error) {
-	s.awaited.add(node.ID, 1)
-	defer s.awaited.add(node.ID, -1)
+	defer s.awaited.begin(node.ID)()
 	if node.ID == s.source.Self() {
 		res, err := contain.Value(func() (piece.Result, error) { return s.renderer.Render(ctx, req, b) }) // so that the other replicas are asked
 		s.logPanic(err)

@@ -112,6 +112,7 @@ func (p *peers) exchange(ctx context.Context, node meta.Node, path string, req p
 	if err != nil {
 		return res, err
 	}
+	post.Header["Idempotency-Key"] = nil // so a connection from before the peer's reboot is replaced, and does not make it a suspect
 	resp, err := p.client.Do(post)
 	if err != nil {
 		return res, err

@@ -26,6 +26,6 @@ func (twoReplicas) Locate(base.Key) (meta.Range, bool) {
 func TestReplicaThatIsKeptWaitingForIsPassedOver(t *testing.T) {
 	s := &Supplier{source: twoReplicas{}, peers: new(peers)}
 	must.Equal(t, "the first choice", s.replicasFor(piece.Request{})[0].ID, 1)
-	s.awaited.add(1, 1)
+	s.awaited.begin(1)
 	must.Equal(t, "the first choice while that one is awaited", s.replicasFor(piece.Request{})[0].ID, 2)
 }

@@ -94,9 +94,10 @@ type Supplier struct {
 	borrowed *cache.Cache // of other homes' pieces, while clients pass through them
 	standing *standing.Files
 	peers    *peers
-	awaited  awaited
 	closed   atomic.Bool
 	layouts  *layout.Layouts
+
+	awaited, awaitedHomes awaited // of replicas, and of sections' homes
 
 	stuck      atomic.Bool // at the last of these looks
 	stuckLooks rate.Sometimes

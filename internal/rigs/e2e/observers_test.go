@@ -23,8 +23,8 @@ type observed struct {
 	balance int
 }
 
-func newObserved(t *testing.T, exportNodes int) *observed {
-	r := &rig{Cluster: startWatched(t, localcluster.Config{Nodes: 3, ExportNodes: exportNodes}), t: t}
+func newObserved(t *testing.T, exportNodes int, flags ...string) *observed {
+	r := &rig{Cluster: startWatched(t, localcluster.Config{Nodes: 3, ExportNodes: exportNodes, NodeFlags: flags}), t: t}
 	r.file = createAccounts(r.via(), "t")
 	return &observed{r, 1}
 }
@@ -78,7 +78,14 @@ func (o *observed) awaitQuietNight(via *localcluster.Node) {
 
 func TestObserversRenderTheExportsAndFollowSplitsAndNodes(t *testing.T) {
 	t.Parallel()
-	o := newObserved(t, 1)
+	t.Run("by default", func(t *testing.T) { followSplitsAndNodes(t, 8) })
+	t.Run("with one observer", func(t *testing.T) { followSplitsAndNodes(t, 4, "--observers=1") })
+}
+
+// followSplitsAndNodes expects each of two export nodes to have so many of eight ranges.
+func followSplitsAndNodes(t *testing.T, each int, flags ...string) {
+	t.Parallel()
+	o := newObserved(t, 1, flags...)
 	first := o.ExportNodes()[0]
 	o.awaitShares(4, first)
 	o.awaitQuietNight(first)
@@ -91,7 +98,7 @@ func TestObserversRenderTheExportsAndFollowSplitsAndNodes(t *testing.T) {
 
 	second, err := o.AddExportNode(t.Context())
 	noError(t, err)
-	o.awaitShares(4, first, second)
+	o.awaitShares(each, first, second)
 	o.awaitQuietNight(second)
 
 	id := strconv.Itoa(o.storeID(second))
@@ -108,7 +115,7 @@ func TestAnExportNodeThatFailsHarmsNothingAndGetsItsObserversBack(t *testing.T) 
 	t.Parallel()
 	o := newObserved(t, 2)
 	victim, other, backup := o.ExportNodes()[0], o.ExportNodes()[1], t.TempDir()
-	o.awaitShares(2, victim, other)
+	o.awaitShares(4, victim, other)
 	held := o.export("")
 	noError(t, victim.Stop())
 	noError(t, faults.CopyFolder(backup, victim.Dir))
@@ -130,7 +137,7 @@ func TestAnExportNodeThatFailsHarmsNothingAndGetsItsObserversBack(t *testing.T) 
 		{"emptied", victim.Kill, restart(emptyDisk)},
 	} {
 		t.Log("the export node is", fault.name)
-		o.awaitShares(2, victim, other)
+		o.awaitShares(4, victim, other)
 		fault.do()
 		o.night(other)
 		must.Equal(t, "ranges that are under-replicated", o.status().UnderReplicated, 0)
@@ -138,7 +145,7 @@ func TestAnExportNodeThatFailsHarmsNothingAndGetsItsObserversBack(t *testing.T) 
 		o.night(victim)
 		o.insist(victim, http.MethodGet, held, "").is(200).holds(o.file)
 	}
-	o.awaitShares(2, victim, other)
+	o.awaitShares(4, victim, other)
 	o.awaitQuietNight(victim)
 }
 

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -195,6 +196,7 @@ type status struct {
 		Oracle     bool
 		Replicas   int
 	}
+	ClusterVersion  base.Version `json:"cluster_version"`
 	Ranges          int
 	UnderReplicated int `json:"under_replicated"`
 	Snapshots       int

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -47,7 +48,7 @@ var exportKinds = []kind{
 	{name: "export-dead-for-good", harm: (*nemesis).loseExporters},
 }
 
-// aimAtExporters picks the victims, once every range has an observer for them to lose.
+// aimAtExporters picks the victims, once every range has its observers for them to lose.
 func (n *nemesis) aimAtExporters(ctx context.Context, b *injection, target role) error {
 	if b.victims = n.exporters; target == oneExporter {
 		b.victims = []*localcluster.Node{n.exporters[b.IntN(len(n.exporters))]}
@@ -60,13 +61,16 @@ func (n *nemesis) aimAtExporters(ctx context.Context, b *injection, target role)
 		if !ok {
 			continue
 		}
-		observers := 0
+		observers, each := 0, 1
+		if len(n.exporters) > 1 && s.ClusterVersion >= base.SecondObserversSince {
+			each = 2
+		}
 		for _, node := range s.Nodes {
 			if slices.Contains(n.exporters, n.member(node.URL)) {
 				observers += node.Replicas
 			}
 		}
-		if last = s; observers >= s.Ranges {
+		if last = s; observers >= each*s.Ranges {
 			b.stores = n.storesOf(s, b.victims...)
 			return nil
 		}

@@ -116,7 +116,7 @@ func TestALoadGivesEveryReplicaAndObserverItsRowsWithoutASnapshot(t *testing.T) 
 			c.Fatalf("%d parts were sent", b.reads.Load())
 		}
 		b.check()
-		if !Await(5*time.Second, func() bool { return c.replicas() == replicas+4*parts }) || c.Logged(copied) != snapshots {
+		if !Await(5*time.Second, func() bool { return c.replicas() == replicas+5*parts }) || c.Logged(copied) != snapshots {
 			c.Fatalf("there are %d more copies, after %d snapshots", c.replicas()-replicas, c.Logged(copied)-snapshots)
 		}
 	})

@@ -23,7 +23,7 @@ const (
 	steadyTime = 2 * time.Second
 )
 
-// Call sends one request to a machine with the admin key, and decodes a 2xx's JSON into answer, unless that is nil.
+// Call sends one request to a machine with the admin key, and decodes a 2xx's JSON into answer, unless that is nil. A *[]byte is given the body as it is.
 // Any other status is an error, and so is a change that is pending. Headers are given as pairs of a name and a value.
 func (m *Machine) Call(method, path, body string, answer any, headers ...string) error {
 	_, err := m.call(method, path, body, answer, headers...)
@@ -47,10 +47,12 @@ func (m *Machine) call(method, path, body string, answer any, headers ...string)
 	}
 	defer resp.Body.Close()
 	text, err := io.ReadAll(resp.Body)
-	switch {
+	switch raw, wantsRaw := answer.(*[]byte); {
 	case err != nil:
 	case resp.StatusCode/100 != 2, resp.StatusCode == http.StatusAccepted && strings.HasPrefix(string(text), `{"waiting_for"`):
 		err = fmt.Errorf("%s %s at %v: %d %s", method, path, m, resp.StatusCode, strings.TrimSpace(string(text)))
+	case wantsRaw:
+		*raw = text
 	case answer != nil:
 		err = json.Unmarshal(text, answer)
 	}

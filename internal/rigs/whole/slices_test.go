@@ -2,6 +2,7 @@ package whole
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -25,7 +26,10 @@ type sliced struct {
 	client *client.Client
 	def    schema.Definition
 	whole  []byte // the snapshot, as NDJSON
+	later  string // its name, if that is not "night"
 }
+
+func (s *sliced) snapshot() string { return cmp.Or(s.later, "night") }
 
 func (c *Cluster) connect(key string) *client.Client {
 	return must.Get(client.New(client.Config{URLs: c.urls(), Key: key, DialContext: c.outside.dial, RetryFor: 10 * time.Minute}))
@@ -70,7 +74,7 @@ func (s *sliced) put(rows int) {
 }
 
 func (s *sliced) start(format base.Format, slice schema.Slice) client.Export {
-	req := client.ExportRequest{Table: "mixed", Snapshot: "night", Format: format.String(), Columns: slice.Columns, Where: slice.Where}
+	req := client.ExportRequest{Table: "mixed", Snapshot: s.snapshot(), Format: format.String(), Columns: slice.Columns, Where: slice.Where}
 	e, err := s.client.StartExport(context.Background(), client.NewIdempotencyKey(), req)
 	s.check(err)
 	return e
@@ -124,7 +128,7 @@ func (s *sliced) pullSlices(count int, during func()) {
 }
 
 func (s *sliced) end() {
-	s.check(s.client.DeleteSnapshot(context.Background(), "night"))
+	s.check(s.client.DeleteSnapshot(context.Background(), s.snapshot()))
 	s.client.Close()
 }
 

@@ -62,8 +62,8 @@ func (s *Service) sendReplicas(ctx context.Context, d base.Descriptor, part *bui
 	head := statemachine.Encode(nil, &replicaHead{Range: d, State: part.state.StateAs(d), Sizes: part.sizes})
 	head = append(binary.BigEndian.AppendUint32(nil, uint32(len(head))), head...)
 	var senders sync.WaitGroup
-	if d.Observer != 0 {
-		senders.Go(func() { _ = s.sendReplica(ctx, d.Observer, head, part) }) // or it is seeded later
+	for _, observer := range d.Observers().Nodes() {
+		senders.Go(func() { _ = s.sendReplica(ctx, observer, head, part) }) // or it is seeded later
 	}
 	failures := make([]error, len(d.Replicas))
 	for i, member := range d.Replicas {

@@ -42,6 +42,8 @@ type Config struct {
 	Memory     memory.Plan
 	// ExportDeadAfter, unless it is zero, takes the place of DeadAfter for export nodes.
 	ExportDeadAfter time.Duration
+	// OneObserver gives no range a second observer.
+	OneObserver bool
 	// ExportDiskBytes bounds the files of history and of the cache together. Zero is a third of the disk, or all of an export node's.
 	ExportDiskBytes int64
 

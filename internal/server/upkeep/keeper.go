@@ -208,7 +208,7 @@ func (k *Keeper) unwanted(view *meta.View, r *replica.Replica, d base.Descriptor
 	case !ok || known.Descriptor.ID != d.ID || known.Descriptor.Generation < d.Generation:
 		return false
 	case r.Observes():
-		return known.Descriptor.Observer != k.Host.Node
+		return !known.Descriptor.Observers().Has(k.Host.Node)
 	}
 	return !slices.ContainsFunc(known.Descriptor.Replicas, func(m base.Replica) bool { return m.ID == r.ID() })
 }

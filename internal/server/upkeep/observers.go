@@ -33,7 +33,22 @@ func (d directory) Voters(key base.Key) (voters []base.NodeID) {
 	return voters
 }
 
-func (d directory) Assigned() []base.Descriptor { return d.Ranges.ObservedBy(d.Host.Node) }
+func (d directory) Assigned() []base.Descriptor {
+	return firstsFirst(d.Ranges.ObservedBy(d.Host.Node), d.Host.Node)
+}
+
+// firstsFirst puts a node's second observers last. So nodes that lack the time or the room for all of theirs begin with different ranges.
+func firstsFirst(assigned []base.Descriptor, self base.NodeID) []base.Descriptor {
+	var firsts, seconds []base.Descriptor
+	for _, d := range assigned {
+		if d.Observer == self {
+			firsts = append(firsts, d)
+		} else {
+			seconds = append(seconds, d)
+		}
+	}
+	return append(firsts, seconds...)
+}
 
 func (d directory) Room() observer.Room {
 	budget := d.diskBudget.budget()
@@ -58,11 +73,21 @@ func (k *Keeper) shedObserver(pause time.Duration, sizeOf func(ranges.Report) in
 	if len(observers) == 0 || k.uptime()-k.shedAt < pause {
 		return
 	}
-	size := func(r *replica.Replica) int64 { return sizeOf(k.replicas[r].report) }
+	size := func(r *replica.Replica) int64 {
+		return sizeToShed(r.Descriptor(), k.Host.Node, sizeOf(k.replicas[r].report))
+	}
 	largest := slices.MaxFunc(observers, func(a, b *replica.Replica) int { return cmp.Compare(size(a), size(b)) })
 	k.shedAt = k.uptime()
 	k.startTask("shed", func(context.Context) {
 		k.Logger.Warn("dropping an observer to free disk space", "range", largest.Descriptor().ID)
 		k.Host.Remove(largest)
 	})
+}
+
+// sizeToShed makes a second observer count as four times its size. Otherwise two nodes that fill together would drop the same range.
+func sizeToShed(d base.Descriptor, self base.NodeID, size int64) int64 {
+	if d.SecondObserver == self {
+		return 4 * size
+	}
+	return size
 }

@@ -16,7 +16,7 @@ func (h *Host) Adopt(d base.Descriptor, state []byte, fill func(*store.Import) e
 	rec := record.Record{ID: observerID(h.Node), Applied: record.Origin, State: state}
 	if member, ok := d.On(h.Node); ok {
 		rec.ID = member.ID
-	} else if d.Observer != h.Node {
+	} else if !d.Observers().Has(h.Node) {
 		return errors.New("the range is for other nodes")
 	}
 	if _, another := h.arriving.LoadOrStore(d.ID, nil); !another {

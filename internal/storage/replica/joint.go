@@ -66,6 +66,6 @@ func (r *Replica) endJoint(ctx context.Context, d base.Descriptor) error {
 // proposeJoint adds the proposal's id to the context, since this kind of entry has no field for it.
 func (r *Replica) proposeJoint(ctx context.Context, d base.Descriptor, change raftpb.ConfChangeV2) error {
 	proposal := r.host.proposals.Add(1)
-	change.Context = binary.BigEndian.AppendUint64(confchange.Context(d, d.Observer), proposal)
+	change.Context = binary.BigEndian.AppendUint64(confchange.Context(d, d.Observers()), proposal)
 	return r.proposeAs(ctx, proposal, change)
 }

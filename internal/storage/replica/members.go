@@ -154,7 +154,7 @@ func (r *Replica) takeVote(ctx context.Context, node base.NodeID, stays bool) er
 
 // change adds or removes a learner, provided that the range is still as d describes it.
 func (r *Replica) change(ctx context.Context, d base.Descriptor, kind raftpb.ConfChangeType, id base.ReplicaID) error {
-	return r.propose(ctx, raftpb.ConfChange{Type: kind, NodeID: uint64(id), Context: confchange.Context(d, d.Observer)})
+	return r.propose(ctx, raftpb.ConfChange{Type: kind, NodeID: uint64(id), Context: confchange.Context(d, d.Observers())})
 }
 
 // propose proposes a change of one member.
@@ -203,10 +203,7 @@ func (r *Replica) applyChange(e *raftpb.Entry) (change raftpb.ConfChangeI, annou
 	}
 	outcome := errChanged
 	if d := r.machine.Descriptor(); d.Generation == binary.BigEndian.Uint32(decoded.Context) {
-		if len(decoded.Context) >= 8 { // release 0.1 wrote only the generation
-			d.Observer = base.NodeID(binary.BigEndian.Uint32(decoded.Context[4:]))
-		}
-		r.machine.SetMembers(confchange.Apply(d.Replicas, decoded), d.Observer)
+		r.machine.SetMembers(confchange.Apply(d.Replicas, decoded), confchange.ObserversAfter(d, decoded))
 		r.publish()
 		change, outcome = decoded, nil
 	}

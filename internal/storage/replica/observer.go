@@ -83,19 +83,19 @@ func (r feedReplica) Follow(entries []raftpb.Entry) {
 	r.progress.Store(r.applied.Index)
 }
 
-// SetObserver names the node that should keep an observer of the range, or none.
-// This only records the choice, and that node then seeds the observer by itself.
-func (r *Replica) SetObserver(ctx context.Context, node base.NodeID) error {
+// SetObservers names the nodes that should keep an observer of the range.
+// This only records the choice, and each node then seeds its observer by itself.
+func (r *Replica) SetObservers(ctx context.Context, observers base.Observers) error {
 	for {
 		d := r.Descriptor()
 		switch {
 		case !r.Leads():
 			return ErrNotLeader
-		case d.Observer == node:
+		case d.Observers() == observers:
 			return nil
 		}
 		// Raft sees this change as the removal of a member that does not exist.
-		err := r.propose(ctx, raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode, Context: confchange.Context(d, node)})
+		err := r.propose(ctx, raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode, Context: confchange.Context(d, observers)})
 		if err != nil && !errors.Is(err, errChanged) {
 			return err
 		}

@@ -71,7 +71,7 @@ func (r *rig) startFeed() rigFeed {
 func withObserver(t *testing.T, test func(t *testing.T, r *rig, leader *Replica, feed rigFeed)) {
 	withRig(t, exportNode, 3, func(t *testing.T, r *rig) {
 		leader, feed := r.leader("b", 1), r.startFeed()
-		r.check(errors.Join(propose(leader, "b 0"), leader.SetObserver(t.Context(), exportNode)))
+		r.check(errors.Join(propose(leader, "b 0"), leader.SetObservers(t.Context(), base.Observers{First: exportNode})))
 		r.awaitValue(exportNode, "b", "0")
 		test(t, r, leader, feed)
 	})
@@ -213,7 +213,7 @@ func TestAnObserverThatCannotReachTheLeaderFollowsAnotherVoter(t *testing.T) {
 func TestSeedsWaitForRepairsAndForRoom(t *testing.T) {
 	withRig(t, exportNode, 3, func(t *testing.T, r *rig) {
 		leader := r.leader("b", 1)
-		r.check(errors.Join(propose(leader, "b 0"), leader.SetObserver(t.Context(), exportNode)))
+		r.check(errors.Join(propose(leader, "b 0"), leader.SetObservers(t.Context(), base.Observers{First: exportNode})))
 		var releases []func()
 		for id := range base.NodeID(3) {
 			_, end := r.host(id+1).paceOf(leader.Descriptor(), leader.id, true) // as for a voter that has fallen behind
@@ -251,14 +251,14 @@ func TestAnObserverStandsStillOnAFullDisk(t *testing.T) {
 func TestARemovedObserverLeavesNothingAndMayReturn(t *testing.T) {
 	withObserver(t, func(t *testing.T, r *rig, leader *Replica, _ rigFeed) {
 		h := r.host(exportNode)
-		r.check(leader.SetObserver(t.Context(), 0))
+		r.check(leader.SetObservers(t.Context(), base.Observers{}))
 		time.Sleep(2 * observer.LookEvery)
 		h.Remove(h.Replica(firstRange))
 		view := h.Store.View()
 		view.Scan("a", "z", func(key, _ []byte) bool { t.Errorf("the record %q is left", key); return true })
 		view.Close()
 
-		r.check(errors.Join(propose(leader, "b 1"), leader.SetObserver(t.Context(), exportNode)))
+		r.check(errors.Join(propose(leader, "b 1"), leader.SetObservers(t.Context(), base.Observers{First: exportNode})))
 		r.awaitValue(exportNode, "b", "01")
 	})
 }

@@ -66,8 +66,8 @@ func (n *notebook) AppendState(dst []byte) []byte {
 	return append(statemachine.Encode(dst, &n.descriptor), n.kept...)
 }
 
-func (n *notebook) SetMembers(replicas []base.Replica, observer base.NodeID) {
-	n.descriptor.Replicas, n.descriptor.Observer = replicas, observer
+func (n *notebook) SetMembers(replicas []base.Replica, observers base.Observers) {
+	n.descriptor.SetMembers(replicas, observers)
 	n.descriptor.Generation++
 }
 

@@ -100,7 +100,7 @@ func (f *nodeFlags) complete(cfg *node.Config) error {
 	if err := s.check(); err != nil {
 		return err
 	}
-	cfg.SplitBytes, cfg.MaxExports, cfg.DeadAfter = int64(s.splitBytes), s.maxExports, s.deadAfter
+	cfg.SplitBytes, cfg.MaxExports, cfg.DeadAfter, cfg.OneObserver = int64(s.splitBytes), s.maxExports, s.deadAfter, s.observers == 1
 	if !s.flags.Changed("dead-after") {
 		cfg.ExportDeadAfter = exportDeadAfter
 	}

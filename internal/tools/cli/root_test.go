@@ -70,6 +70,7 @@ func TestWrongUsageExitsWith2AndDoesNothing(t *testing.T) {
 		"bench --joint-writes 1":                  "at least two tables",
 		"bench --shape orders --width 300":        "--width goes only",
 		"bench --settlement --partners 10":        "partners with slices",
+		"bench --dev 3 --observers 3":             "--observers must be 1 or 2",
 		"bench --dev 3 --max-exports 0":           "--max-exports must be",
 		"keys create acme":                        "--role",
 		"snapshots create nightly":                "--tables",

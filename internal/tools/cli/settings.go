@@ -21,7 +21,7 @@ const (
 	sharedMemory = "none, but the nodes' rows share an eighth of the machine's"
 )
 
-// exportDeadAfter is the default for export nodes. It is short, since storage nodes do their scans until others have taken over.
+// exportDeadAfter is the default for export nodes. It is short, since their ranges have one observer fewer until others have taken over.
 const exportDeadAfter = time.Minute
 
 // nodeSettings are the flags that tune a node. The commands that start nodes check them, and hand them on.
@@ -30,7 +30,7 @@ type nodeSettings struct {
 	splitBytes, cacheBytes, memoryBytes byteSize
 	exportDiskBytes, memoryLimit        byteSize
 	memory                              memory.Plan // made by check
-	maxExports                          int
+	maxExports, observers               int
 	deadAfter                           time.Duration
 	trustDisks                          bool
 	publicURL                           urlValue
@@ -42,6 +42,7 @@ func newNodeSettings(defaultMemory string) *nodeSettings {
 	s.flags.Var(&s.splitBytes, "split-bytes", "split a range above this many bytes of rows")
 	s.flags.Lookup("split-bytes").DefValue = "256MiB"
 	s.flags.IntVar(&s.maxExports, "max-exports", 2048, "most active exports in the cluster")
+	s.flags.IntVar(&s.observers, "observers", 2, "how many export nodes keep each range: 2, or 1 to halve their disk and their work for writes, and have storage nodes stand in for one that fails")
 	s.flags.DurationVar(&s.deadAfter, "dead-after", 15*time.Minute, "rebuild a node's replicas once it has been silent this long; unless this is given, an export node's after a minute")
 	// With this, a cluster that has lost power comes back by itself although a node stays dead. It is off because a disk that is put back from an image
 	// can then lose acknowledged writes. Turn it on where images are never restored. journal/demoting-silent-voters.md has the cases.
@@ -63,6 +64,8 @@ func (s *nodeSettings) check() (err error) {
 		return usageErrorf("--export-disk-bytes must be at least %d", minExportDiskBytes)
 	case s.maxExports < 1:
 		return usageErrorf("--max-exports must be at least 1")
+	case s.observers != 1 && s.observers != 2:
+		return usageErrorf("--observers must be 1 or 2")
 	case s.deadAfter < 2*time.Second:
 		return usageErrorf("--dead-after must be at least 2s")
 	}

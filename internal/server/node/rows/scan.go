@@ -35,8 +35,9 @@ func (s *Service) Current(key base.Key, read func([]base.Extent, render.Rows) er
 	return err
 }
 
-// catchUpTime is how long a scan waits for an observer that has yet to apply a pin, before a voter is asked instead.
-const catchUpTime = time.Second
+// catchUpTime is how long a scan waits for an observer that has yet to apply a pin, before another replica is asked instead.
+// It is long enough to notice that the observer's source has died, and to fetch from another.
+const catchUpTime = 3 * time.Second
 
 // catchUp tries to bring this node's observer of a key up to date, and reports whether the scan should be tried again.
 func (s *Service) catchUp(key base.Key) bool {

@@ -26,12 +26,28 @@ func Removal(voter base.ReplicaID) raftpb.ConfChangeSingle {
 	return raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(voter)}
 }
 
-// Context holds the generation that a change applies to (4 bytes), and the range's observer afterwards (4).
-func Context(d base.Descriptor, observer base.NodeID) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, d.Generation), uint32(observer))
+// Context holds the generation that a change applies to (4 bytes), the range's first observer afterwards (4), and its second, if it has one (4).
+func Context(d base.Descriptor, o base.Observers) []byte {
+	b := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, d.Generation), uint32(o.First))
+	if o.Second != 0 {
+		b = binary.BigEndian.AppendUint32(b, uint32(o.Second))
+	}
+	return b
 }
 
-// Decode returns the change in an entry, and its proposal's id.
+// ObserversAfter returns a range's observers after a change that [Decode] has returned.
+func ObserversAfter(d base.Descriptor, change raftpb.ConfChangeV2) base.Observers {
+	if len(change.Context) < 8 { // release 0.1 wrote only the generation
+		return d.Observers()
+	}
+	o := base.Observers{First: base.NodeID(binary.BigEndian.Uint32(change.Context[4:]))}
+	if len(change.Context) >= 12 {
+		o.Second = base.NodeID(binary.BigEndian.Uint32(change.Context[8:]))
+	}
+	return o
+}
+
+// Decode returns the change in an entry, and its proposal's id, which it takes out of the context.
 func Decode(e *raftpb.Entry) (change raftpb.ConfChangeV2, proposal uint64, err error) {
 	if e.Type == raftpb.EntryConfChange {
 		var single raftpb.ConfChange
@@ -41,7 +57,9 @@ func Decode(e *raftpb.Entry) (change raftpb.ConfChangeV2, proposal uint64, err e
 	if err = change.Unmarshal(e.Data); err != nil {
 		return change, 0, err
 	}
-	return change, binary.BigEndian.Uint64(change.Context[8:]), nil
+	end := len(change.Context) - 8
+	change.Context, proposal = change.Context[:end], binary.BigEndian.Uint64(change.Context[end:])
+	return change, proposal, nil
 }
 
 // Apply returns the members after a change, in a new list. No change but the end of a joint one can come while that is under way.

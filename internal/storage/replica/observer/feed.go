@@ -133,7 +133,7 @@ func StartFeed(host Host, directory Directory, logger *slog.Logger) *Feed {
 func (f *Feed) Lag() time.Duration { return time.Duration(f.lag.Load()) }
 
 // CatchUp has the observer that holds a key fetch now, and waits until it has all that its source had applied at the call,
-// or the source has failed it. It reports false if there is no such observer, or ctx has ended.
+// or every voter has failed it. It reports false if there is no such observer, or ctx has ended.
 func (f *Feed) CatchUp(ctx context.Context, key base.Key) bool {
 	for {
 		r := f.host.Holding(key)
@@ -329,7 +329,9 @@ func (f *Feed) fetch(node base.NodeID, observers []*tracked) (map[base.RangeID]*
 // too old as many times as there are voters, it is deleted, to be seeded again.
 func (f *Feed) miss(o *tracked, tooOld bool) {
 	o.misses, o.missedAt = o.misses+1, f.host.Now()
-	o.release(o.missedAt) // scans that are waiting should ask a voter instead
+	if tooOld || o.misses >= len(f.liveVoters(o.Descriptor().Span.Start)) {
+		o.release(o.missedAt) // scans that are waiting should ask another replica instead
+	}
 	if f.chooseSource(o, o.missedAt); !tooOld {
 		return
 	}

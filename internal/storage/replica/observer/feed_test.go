@@ -59,3 +59,27 @@ func TestAnObserverIsDeletedOnlyIfItIsTooOldForEveryVoter(t *testing.T) {
 		})
 	}
 }
+
+// orphan is a [loneObserver] whose first voters take a while to turn out dead.
+type orphan struct{ *loneObserver }
+
+func (o orphan) Ask(to base.NodeID, frame []byte, timeout time.Duration) ([]wire.Message, error) {
+	if to != o.hasLog {
+		time.Sleep(200 * time.Millisecond)
+		return nil, context.DeadlineExceeded
+	}
+	return o.loneObserver.Ask(to, frame, timeout)
+}
+
+func TestACatchUpGoesOnUntilEveryVoterHasFailed(t *testing.T) {
+	for alive, want := range map[base.NodeID]uint64{1: 2, 3: 2, 0: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			o := &loneObserver{ctx: t.Context(), hasLog: alive}
+			feed := StartFeed(orphan{o}, o, slog.New(slog.DiscardHandler))
+			time.Sleep(FetchEvery + time.Millisecond)
+			must.Equal(t, "whether there is an observer", feed.CatchUp(t.Context(), ""), true)
+			must.Equal(t, fmt.Sprint("entries with node ", alive, " alive"), o.Progress(), want)
+			t.Cleanup(func() { time.Sleep(time.Second) }) // for the last question to end
+		})
+	}
+}

@@ -76,9 +76,10 @@
 //     for kind 9, but with every version that the node can find. A key's Index is 0 for the newest, 1 for an older one, and 2 for
 //     one from replaying the log. An empty value is a deletion.
 //
-// A change of members has the generation that it applies to (4 bytes) as its context, and then the node of the range's observer
-// afterwards (4). Release 0.1 wrote only the generation. A change of only the observer is written as the removal of member 0, which
-// does not exist. Every change of voters is a joint change, though logs up to format 3 also have simple ones. It is two entries of
-// Raft's type ConfChangeV2. Their context ends with the proposal's id (8). Between them the descriptor marks members as joining or
-// leaving. A leaver that is also marked as demoted stays as a learner.
+// A change of members has the generation that it applies to (4 bytes) as its context, and then the node of the range's first observer
+// afterwards (4). From version 6, the node of its second observer follows (4), if it has one. Release 0.1 wrote only the generation.
+// A change of only the observers is written as the removal of member 0, which does not exist. Every change of voters is a joint
+// change, though logs up to format 3 also have simple ones. It is two entries of Raft's type ConfChangeV2. Their context ends with
+// the proposal's id (8). Between them the descriptor marks members as joining or leaving. A leaver that is also marked as demoted
+// stays as a learner.
 package wire
