@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
 const (
@@ -50,6 +51,8 @@ func StartSmall(dir string, seed uint64, dial func(ctx context.Context, network,
 	if err := w.load(); err != nil {
 		return nil, errors.Join(err, record.Close())
 	}
+	status, known := w.status(w.finish)
+	w.early = known && status.ClusterVersion < ranges.UpdatesSince
 	for table := range w.tables {
 		for i := int64(1); i < smallRanges; i++ {
 			w.splitAt(w.finish, account(table, i*slots/smallRanges))

@@ -49,6 +49,7 @@ type workload struct {
 	crowd   int
 	stride  int64 // only every stride'th slot has rows; it divides registerGap
 	wide    bool
+	early   bool // the cluster began at a version that has no updates
 	dir     string
 	command string // the tidemark executable, or empty
 	tables  [tableCount]string

@@ -96,7 +96,7 @@ func (w *workload) invent(ctx context.Context, rng *rand.Rand) history.Txn {
 			t.Ops = append(t.Ops, op)
 		}
 	}
-	if t.ID%updateEvery == 0 {
+	if t.ID%updateEvery == 0 && !w.early {
 		t.Ops = w.withUpdate(t, rng)
 	}
 	if rng.IntN(3) == 0 {
