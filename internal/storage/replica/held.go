@@ -14,8 +14,6 @@ import (
 const (
 	holdTime  = 20 * time.Millisecond
 	holdBytes = 16 << 10
-	// While the node has a pace, both limits are this many times higher. A range's state then comes into the core's caches once for more entries.
-	pacedHold = 8
 )
 
 // held is what a group has yet to give to a worker.
@@ -42,7 +40,6 @@ func join(entries, more []raftpb.Entry) []raftpb.Entry {
 type holders struct {
 	list        []holder
 	workerWoken bool // in this round
-	scale       int  // of the limits, in this round
 }
 
 type holder struct {
@@ -53,7 +50,7 @@ type holder struct {
 func (g *group) scheduleHeld() {
 	switch h, all := &g.held, &g.stepper.holders; {
 	case len(h.committed) == 0:
-	case !h.streaming || g.leading || h.bytes >= int64(all.scale)*holdBytes || len(h.committed) >= backlogEntries/2:
+	case !h.streaming || g.leading || h.bytes >= holdBytes:
 		g.releaseHeld()
 		all.workerWoken = true
 	case !h.listed:
@@ -63,7 +60,6 @@ func (g *group) scheduleHeld() {
 
 // endRound releases the entries that have been held for long enough.
 func (all *holders) endRound(now time.Duration) {
-	holdTime := time.Duration(all.scale) * holdTime
 	due := all.workerWoken || len(all.list) > 0 && now-all.list[0].since >= holdTime
 	n := 0
 	for ; due && n < len(all.list) && now-all.list[n].since >= holdTime/2; n++ {

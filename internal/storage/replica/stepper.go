@@ -115,10 +115,6 @@ func (s *stepper) runInPassing() {
 func (s *stepper) round(withTick bool) {
 	s.steps = s.host.steps.Take(s.steps)
 	s.now = s.host.now()
-	s.holders.scale = 1
-	if s.combiner.Pace() > 0 {
-		s.holders.scale = pacedHold
-	}
 	for _, step := range s.steps {
 		step()
 	}
