@@ -63,7 +63,7 @@ The load was the settlement night's, or half of it, on a table of at most 500,00
 | The whole load on 12 cores of an AMD EPYC guest | 3 | 11.1, 11.0 | 60, 45 |
 | The same, while its host took a tenth of the CPU | 3 | 10.1, 10.0; 10.4, 10.1 | 477, 412; 446, 328 |
 
-So it helps only once the cores are full, and frees none. `941e3652` removed it. On that guest `3d4643c` took 11.4 and 11.3 cores, and 59 ms, with reads at 11.7 ms against 5.8 now; its third run did not finish in time.
+So it helps only once the cores are full, and frees none. `941e3652` removed it, and [one beat for all stages](one-beat.md) later did better. On that guest `3d4643c` took 11.4 and 11.3 cores, and 59 ms, with reads at 11.7 ms against 5.8 now; its third run did not finish in time.
 
 ## Wrong guesses
 
