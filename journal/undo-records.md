@@ -52,6 +52,48 @@ We first put each version's NDJSON in its record. A mending that skips conversio
 A row that is made again from the log has a known link only if its earlier version was known, and no pin has ended since. Otherwise it stays in doubt, unless it is narrow or no pin is older than it.
 A recovered range has no pins, so the links in its rows have no effect.
 
+## What it gains alone
+
+    go test ./internal/rigs/e2e -run XXX -bench OldInstant -benchtime 1x
+
+One node holds an instant through 1.08 uniform writes a row, of 240,000 wide rows or 600,000 narrow ones. The default mix is the bench's: nine adds for each insert or delete. The other replaces whole rows.
+These are three alternating pairs of `19c252c3` and `6819eee6`, before patches and runs. They had four cores of a machine that was heavily overloaded, so **only the bytes are precise**.
+
+| Row bytes, mix | Bytes of history files for each write, before | After | CPU µs for each write, before | After |
+|---|--:|--:|--:|--:|
+| 1,667, default | 935, 936, 937 | **51, 47, 47** | 49, 48, 45 | 44, 43, 58 |
+| 1,667, whole rows | 953, 953, 953 | 953, 954, 954 | 76, 62, 74 | 68, 69, 61 |
+| 240, default | 66, 65, 65 | 65, 65, 65 | 38, 23, 29 | 29, 31, 28 |
+| 240, whole rows | 66, 66, 66 | 66, 66, 66 | 29, 22, 20 | 26, 32, 20 |
+
+| Row bytes, mix | Seconds to export the old instant, before | After | Its CPU seconds, before | After | CPU seconds for the changes since, before | After |
+|---|--:|--:|--:|--:|--:|--:|
+| 1,667, default | 3.7, 1.7, 2.1 | 2.0, 2.5, 3.1 | 4.6, 2.9, 3.0 | 3.5, 4.0, 4.1 | 5.6, 4.0, 6.2 | 5.6, 6.6, 6.4 |
+| 1,667, whole rows | 1.9, 1.7, 4.1 | 2.2, 1.9, 2.0 | 4.9, 3.2, 3.7 | 4.2, 4.4, 3.2 | 6.2, 4.3, 5.8 | 5.3, 6.1, 4.4 |
+| 240, default | 1.2, 0.5, 1.0 | 1.1, 0.6, 0.7 | 1.4, 1.2, 1.6 | 1.7, 1.7, 1.3 | 2.1, 2.0, 2.0 | 2.2, 2.7, 2.4 |
+| 240, whole rows | 0.6, 0.5, 1.7 | 1.5, 1.3, 0.4 | 1.8, 1.5, 1.3 | 1.8, 1.7, 1.2 | 2.9, 2.1, 2.0 | 2.8, 2.7, 1.8 |
+
+The times differ by half between equal runs, so they show neither a gain nor a loss. The changes of narrow rows in the default mix were slower in all three pairs, by 6% to 37%, which a quiet machine should check.
+An undo record for one balance takes 16 bytes of the files, where its row takes 1,579. The rest of the 47 bytes are the rows that were deleted or replaced.
+
+A throwaway test in one process, with undo records asked for or not in turn, was steadier. Scanning an instant of wide rows, two thirds of them added to, took 2.7 and 2.9 µs a row against 4.0 and 4.6, and narrow rows were level.
+Finding that a wide row is wholly new takes 0.22 µs. That test first showed 2.3 µs more for such a put, which went away when the order of its turns was varied.
+Nothing here was read from a cold disk, where the changes between two instants may cost more, since each replaced version needs its current row.
+
+### Production's night
+
+This is arithmetic. A storage node has 141 million rows in 230 GB, and one instant is held whole through 1.08 uniform writes a row. The target is 20 GB.
+
+| Writes | Reckoning | History |
+|---|---|--:|
+| Any, before | 0.66 × 230 GB | 152 GB |
+| Only adds | 0.66 × 141 million × 16 bytes | 1.5 GB |
+| The bench's default mix | 1.08 × 141 million × 47 to 51 bytes | **7 to 8 GB** |
+| One in twenty replaces or deletes any row | 1.5 GB + (1 − e<sup>−0.054</sup>) × 230 GB | 14 GB |
+| All replace whole rows | As before | 152 GB |
+
+The links add 1 GB to the rows. So the target is met while under about 7% of the writes replace or delete whole rows, and is missed beyond that.
+
 ## What it costs
 
 - A row that an instant needs is now read from the table as well. So a bad block in a current row also hides its old versions on that replica, and a scan no longer skips a segment whose rows have all been added to.
