@@ -79,7 +79,8 @@ func (f *fetch) fromBase(ctx context.Context) (ok bool) {
 			outline = nil
 		}
 	}
-	if *old = f.base.appendRows(ctx, *old, f.turn, outline, 2*int(f.Bytes)); len(*old) == 0 {
+	*old = f.base.appendRows(ctx, *old, f.turn, outline, 2*int(f.Bytes))
+	if len(*old) == 0 {
 		return false
 	}
 	plan, err := delta.NewPlan(f.format, *outline, f.Bytes, *old)

@@ -104,7 +104,8 @@ func (b *batch) receive(_ http.Header, body *watchedBody) error {
 		if !f.mayHave(e.Tag) || !f.mayBe(e.Shape) {
 			return fmt.Errorf("a piece of %d bytes came with the unexpected columns %s, or shape %s", f.Bytes, e.Tag, e.Shape)
 		}
-		if f.textHash, f.packed.shape = e.TextHash, e.Shape; e.TextHash == (digest.Hash{}) {
+		f.textHash, f.packed.shape = e.TextHash, e.Shape
+		if e.TextHash == (digest.Hash{}) {
 			f.digest = e.Digest.String()
 		}
 		if err := f.packed.receive(e.Tag, io.LimitReader(buffered, e.Tag.Bytes)); !f.packed.isWhole() {

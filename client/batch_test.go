@@ -71,7 +71,8 @@ func newColumnsTest(t *testing.T, pieces, pieceBytes int) *columnsTest {
 		if fake.IsDownload(r) {
 			d.askedOf[node].Add(1)
 		}
-		if time.Sleep(d.roundTrip); r.Header.Get(piece.AcceptColumnsHeader) != "" {
+		time.Sleep(d.roundTrip)
+		if r.Header.Get(piece.AcceptColumnsHeader) != "" {
 			serve = d.sendColumns
 		}
 		serve(w, r)
@@ -96,14 +97,16 @@ func (c *forgettableConn) Write(p []byte) (int, error) {
 func (d *columnsTest) sendColumns(w http.ResponseWriter, r *http.Request) {
 	d.requests.Add(1)
 	body, then := d.answer(w.Header(), r), func(*http.Request) {}
-	if w.Header().Set("Content-Length", strconv.Itoa(len(body))); d.onAnswer != nil {
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	if d.onAnswer != nil {
 		body, then = d.onAnswer(r, body)
 	}
 	for packets := range slices.Chunk(body, 3000) {
 		if _, err := w.Write(packets); err != nil || r.Context().Err() != nil {
 			return
 		}
-		if w.(http.Flusher).Flush(); d.perConnection > 0 {
+		w.(http.Flusher).Flush()
+		if d.perConnection > 0 {
 			time.Sleep(time.Duration(len(packets)) * time.Second / time.Duration(d.perConnection))
 		}
 	}
@@ -166,7 +169,8 @@ func TestPiecesOfOneHomeShareRequests(t *testing.T) {
 			fake.Simulate(t, func(t *testing.T) {
 				d := newColumnsTest(t, pieces, 2000)
 				tc.prepare(d)
-				if d.within(time.Second, nil); d.requests.Load() > tc.mostRequests || d.batches.Load() < pieces/10 {
+				d.within(time.Second, nil)
+				if d.requests.Load() > tc.mostRequests || d.batches.Load() < pieces/10 {
 					t.Errorf("it took %d requests, %d of them batches", d.requests.Load(), d.batches.Load())
 				}
 			})
@@ -183,7 +187,8 @@ func TestADamagedBatchCostsOnlyMoreRequests(t *testing.T) {
 			}
 			return body, nil
 		}
-		if d.mustRun(client.DownloadOptions{}); d.batches.Load() < 200 {
+		d.mustRun(client.DownloadOptions{})
+		if d.batches.Load() < 200 {
 			t.Errorf("only %d batches were damaged", d.batches.Load())
 		}
 	})
@@ -249,7 +254,8 @@ func TestStripesThatAreCutOrStallLeaveNoGap(t *testing.T) {
 					}
 					return body, nil
 				}
-				if d.mustRun(client.DownloadOptions{}); d.requests.Load() < 4 {
+				d.mustRun(client.DownloadOptions{})
+				if d.requests.Load() < 4 {
 					t.Errorf("it took only %d requests", d.requests.Load())
 				}
 			})
@@ -305,7 +311,8 @@ func TestListsAreAskedForWhilePiecesArrive(t *testing.T) {
 			serve(w, r)
 		})
 		began := time.Now()
-		if d.mustRun(client.DownloadOptions{Parallel: 1}); time.Since(began) > 2400*time.Millisecond {
+		d.mustRun(client.DownloadOptions{Parallel: 1})
+		if time.Since(began) > 2400*time.Millisecond {
 			t.Errorf("it took %v, though the pieces and the first list take 2.3 s", time.Since(began))
 		}
 	})

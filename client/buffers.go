@@ -13,7 +13,8 @@ func (p *bufferPool) get(size int) *[]byte {
 	if !ok {
 		buf = new([]byte)
 	}
-	if *buf = (*buf)[:0]; cap(*buf) < size {
+	*buf = (*buf)[:0]
+	if cap(*buf) < size {
 		*buf = make([]byte, 0, size+size/4) // so that it will do for most other pieces
 	}
 	return buf

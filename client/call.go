@@ -219,7 +219,8 @@ func (c *Client) takeAnswer(n *node, call *call, resp *http.Response) ([]byte, *
 	if call.accept == nil && resp.StatusCode != http.StatusNoContent || call.accept != nil && !call.accept(body) {
 		return nil, foreignAnswer(n, resp, body)
 	}
-	if n.noteAnswer(); call.effect == idempotent {
+	n.noteAnswer()
+	if call.effect == idempotent {
 		n.committed.Add(1)
 	}
 	return body, nil

@@ -94,7 +94,8 @@ func (c *Client) fetchDigest(ctx context.Context, path string, e *expected) erro
 func (c *Checker) Write(p []byte) (int, error) {
 	for rest := p; len(rest) > 0 && c.hashing.Err() == nil; {
 		if c.next == nil {
-			if c.next = <-c.queue; c.next == nil {
+			c.next = <-c.queue
+			if c.next == nil {
 				break
 			}
 			if err := <-c.next.done; err != nil && CodeOf(err) != SnapshotExpired {

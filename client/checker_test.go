@@ -51,7 +51,8 @@ func TestCheckerComparesEveryPieceThatIsLeft(t *testing.T) {
 			for chunk := range slices.Chunk(file, 777) {
 				must.Get(checker.Write(chunk))
 			}
-			if must.Equal(t, "the mismatch", fmt.Sprint(checker.Mismatch()), fmt.Sprint(want)); want == nil {
+			must.Equal(t, "the mismatch", fmt.Sprint(checker.Mismatch()), fmt.Sprint(want))
+			if want == nil {
 				must.Equal(t, "the bytes checked", checker.Checked(), export.Bytes-pieces[tc.firstChecked].Offset)
 			}
 		})

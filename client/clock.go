@@ -42,7 +42,8 @@ func (c *clusterClock) date(call *call) string {
 		return ""
 	}
 	now := c.now()
-	if call.began = cmp.Or(call.began, now); !call.stalled {
+	call.began = cmp.Or(call.began, now)
+	if !call.stalled {
 		return now.Header()
 	}
 	return min(now, max(call.began, now.Add(-oldestDate))).Header()

@@ -122,7 +122,8 @@ func TestAStalledCommitIsDatedWhenItBeganUntilItGetsAConflict(t *testing.T) {
 			mu.Lock()
 			defer mu.Unlock()
 			sent, _ := base.ParseTime(r.Header.Get(base.SentHeader))
-			if dates = append(dates, sent); len(dates) > len(refusals) {
+			dates = append(dates, sent)
+			if len(dates) > len(refusals) {
 				serve(w, r)
 			} else {
 				fake.Refuse(w, refusals[len(dates)-1])

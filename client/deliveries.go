@@ -64,7 +64,8 @@ func (c *Client) Deliveries(ctx context.Context, f DeliveryFilter) (all []Delive
 			query.Set("limit", strconv.Itoa(f.Limit-len(all)))
 		}
 		page, err := get[DeliveryPage](ctx, c, "/v1/deliveries", query.Encode())
-		if all = append(all, page.Deliveries...); err != nil || page.Next == "" {
+		all = append(all, page.Deliveries...)
+		if err != nil || page.Next == "" {
 			return all, err
 		}
 		query.Set("after", page.Next)

@@ -47,7 +47,8 @@ func (all *doubts) join(commit *call) (leave func(error) error) {
 	if d != nil {
 		commit.repeatFor = base.RepeatWindow
 	} else {
-		if d = new(doubt); all.open == nil {
+		d = new(doubt)
+		if all.open == nil {
 			all.open = map[commitID]*doubt{}
 		}
 		all.open[id] = d
@@ -59,7 +60,8 @@ func (all *doubts) join(commit *call) (leave func(error) error) {
 		defer all.mu.Unlock()
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		if d.calls--; d.calls == 0 && (commit.settled || !d.reached) {
+		d.calls--
+		if d.calls == 0 && (commit.settled || !d.reached) {
 			delete(all.open, id)
 		} else if !commit.settled && CodeOf(err) != OutcomeUnknown {
 			return &UnknownOutcomeError{IdempotencyKey: id.idempotencyKey, Last: err}
@@ -89,7 +91,8 @@ func (d *doubt) isReached() bool {
 func (d *doubt) send() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.flying++; d.flying == 1 && !d.reached {
+	d.flying++
+	if d.flying == 1 && !d.reached {
 		d.since = boottime.Now()
 	}
 }

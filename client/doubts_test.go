@@ -21,7 +21,8 @@ func TestACallThatSettlesACommitCountsFromItsFirstSend(t *testing.T) {
 	defer giveUp()
 	var down atomic.Bool
 	onTransactions(cluster, func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-		if giveUp(); down.Load() {
+		giveUp()
+		if down.Load() {
 			panic(http.ErrAbortHandler)
 		}
 		serve(w, r)

@@ -202,7 +202,8 @@ type download struct {
 func (c *Client) newDownload(export Export, path string, opts DownloadOptions) *download {
 	d := &download{client: c, export: export, format: formatOf(export), pace: newPace(), window: newWindow(opts), wire: cmp.Or(opts.WireBytes, new(atomic.Int64))}
 	if table := tableOf(export); table != nil {
-		if d.columns = columns.NewDecoder(table, d.format); opts.Base != nil {
+		d.columns = columns.NewDecoder(table, d.format)
+		if opts.Base != nil {
 			d.base = newEarlierCopy(table, d.format, opts.Base)
 		}
 	}
@@ -249,14 +250,17 @@ func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64
 		if err == nil && len(entered) == 0 {
 			room, perRequest, err = d.window.awaitRoom(ctx)
 		}
-		if queue <- f; err != nil {
+		queue <- f
+		if err != nil {
 			f.done <- err
 			return
 		}
-		if f.place = d.window.enter(f.Piece); d.base != nil {
+		f.place = d.window.enter(f.Piece)
+		if d.base != nil {
 			f.turn = d.base.nextTurn()
 		}
-		if entered = append(entered, f); len(entered) == room || p.isLast {
+		entered = append(entered, f)
+		if len(entered) == room || p.isLast {
 			d.start(ctx, group, entered, perRequest)
 			entered = nil
 		}

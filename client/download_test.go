@@ -96,7 +96,8 @@ func TestDownloadTakesPiecesCompressedFromEveryHolder(t *testing.T) {
 	d := newDownload(t, 120, 5000)
 	var served [3]atomic.Int32
 	d.onDownloads(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-		if served[node].Add(1); r.Header.Get("Accept-Encoding") != "zstd" || r.Header.Get(patch.AcceptHeader) != "0" {
+		served[node].Add(1)
+		if r.Header.Get("Accept-Encoding") != "zstd" || r.Header.Get(patch.AcceptHeader) != "0" {
 			t.Errorf("a piece was asked for with %v", r.Header)
 		}
 		serve(w, r)
@@ -289,7 +290,8 @@ func TestADownloadFollowsPiecesToTheirNewHome(t *testing.T) {
 	})
 	written := 0
 	d.mustRun(client.DownloadOptions{Parallel: 1, OnPiece: func(client.Position) error {
-		if written++; written == before {
+		written++
+		if written == before {
 			time.Sleep(3100 * time.Millisecond)
 		}
 		return nil
@@ -304,7 +306,8 @@ func TestADistantHomeIsAwaitedBeforeAnotherNodeIsAsked(t *testing.T) {
 		d := newDownloadFromOneHome(t, 4, 5000)
 		d.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
 			if !fake.IsDownload(r) {
-				if time.Sleep(600 * time.Millisecond); r.URL.Path == "/healthz" {
+				time.Sleep(600 * time.Millisecond)
+				if r.URL.Path == "/healthz" {
 					time.Sleep(600 * time.Millisecond) // for the new connection
 				}
 			} else if node != 0 {
@@ -530,7 +533,8 @@ func TestDownloadDoesWithoutBadPatches(t *testing.T) {
 			var unpatched atomic.Int32
 			d.onDownloads(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
 				if r.Header.Get(patch.AcceptHeader) == "" {
-					if unpatched.Add(1); r.Header.Get("Authorization") != "" {
+					unpatched.Add(1)
+					if r.Header.Get("Authorization") != "" {
 						t.Error("the key went with a request that did not need it")
 					}
 					serve(w, r)
@@ -543,7 +547,8 @@ func TestDownloadDoesWithoutBadPatches(t *testing.T) {
 				w.Header().Set(patch.ShapeHeader, cmp.Or(tc.shape, shape.String()))
 				_, _ = w.Write(append(piece.Body.Bytes(), tc.patch...))
 			})
-			if d.mustRun(client.DownloadOptions{}); (unpatched.Load() == 0) != tc.good {
+			d.mustRun(client.DownloadOptions{})
+			if (unpatched.Load() == 0) != tc.good {
 				t.Errorf("it asked for %d pieces without patches", unpatched.Load())
 			}
 		})
@@ -572,7 +577,8 @@ func TestDownloadResumesOnlyTheSameStack(t *testing.T) {
 				}
 				_, _ = w.Write(stack)
 			})
-			if d.mustRun(client.DownloadOptions{}); requests.Load() != 2 {
+			d.mustRun(client.DownloadOptions{})
+			if requests.Load() != 2 {
 				t.Errorf("it took %d requests", requests.Load())
 			}
 		})

@@ -116,7 +116,8 @@ func (f *fetch) run(ctx context.Context) (err error) {
 	defer f.packed.drop()
 	defer func() { f.land(err == nil) }()
 	if f.packed.isWhole() { // from a batch
-		if f.unpack(ctx); len(*f.data) > 0 && f.finish() {
+		f.unpack(ctx)
+		if len(*f.data) > 0 && f.finish() {
 			return nil
 		}
 		f.restart()
@@ -180,7 +181,8 @@ func (f *fetch) askUntilWhole(ctx context.Context) error {
 		case got >= f.length() || fail == nil:
 			err := fmt.Errorf("%s: the %d bytes at %d of export %s do not match their length, checksum and digest",
 				n.url, f.Bytes, f.Offset, f.export.ID)
-			if badAnswers++; badAnswers == maxBadAnswers {
+			badAnswers++
+			if badAnswers == maxBadAnswers {
 				return err
 			}
 			f.restart()
@@ -188,7 +190,8 @@ func (f *fetch) askUntilWhole(ctx context.Context) error {
 		case errors.Is(fail.err, errMoved), errors.Is(fail.err, errStalled) && f.arrived() == had, fail.code == Forbidden && f.renewPath(ctx, path):
 			continue
 		case f.arrived() > had:
-			if retry, excused = f.client.newRetrier(), false; dropped {
+			retry, excused = f.client.newRetrier(), false
+			if dropped {
 				continue
 			}
 		case dropped && f.crowdedOut:

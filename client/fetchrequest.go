@@ -57,7 +57,8 @@ func (f *fetch) attempt(
 	}
 	f.client.distrustIdle(fail.err)
 	stalled := errors.Is(fail.err, errStalled)
-	if f.patient = (f.patient || stalled) && body.received.Load() == 0; body.received.Load() > 2*maxBlockBytes {
+	f.patient = (f.patient || stalled) && body.received.Load() == 0
+	if body.received.Load() > 2*maxBlockBytes {
 		f.stalls = 0 // so the pauses are not those of a node that paces each block
 	} else if stalled {
 		f.stalls++
@@ -127,7 +128,8 @@ func (f *fetch) receive(answer http.Header, body *watchedBody) error {
 	if answer.Get(piece.ColumnsHeader) != "" {
 		return f.receiveColumns(answer, shape, body)
 	}
-	if f.packed.drop(); shape != f.shape {
+	f.packed.drop()
+	if shape != f.shape {
 		f.restart()
 		f.shape = shape
 	}

@@ -78,7 +78,8 @@ func (l *link) addBodies(n int) {
 	if l.bodies > 0 {
 		l.busyTime += now.Sub(l.counted)
 	}
-	if l.bodies, l.counted = l.bodies+n, now; l.busyTime > busyMemory {
+	l.bodies, l.counted = l.bodies+n, now
+	if l.busyTime > busyMemory {
 		l.busyTime, l.forgotten = l.busyTime/2, (l.forgotten+l.received.Load())/2
 	}
 }

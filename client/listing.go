@@ -90,7 +90,8 @@ func (l *lister) hasLived(share float64) bool {
 func (l *lister) askAhead(ctx context.Context) {
 	from := l.offset
 	if len(l.pieces) > 0 && !l.hasLived(renewAt) {
-		if from = l.pieces[len(l.pieces)-1].end(); from >= l.export.Bytes || len(l.pieces) > listAhead {
+		from = l.pieces[len(l.pieces)-1].end()
+		if from >= l.export.Bytes || len(l.pieces) > listAhead {
 			return
 		}
 	}
@@ -105,7 +106,8 @@ func (l *lister) askAhead(ctx context.Context) {
 			next.pieces, err = l.client.piecesFrom(ctx, home, l.export, from)
 			return err
 		})
-		if next.took = time.Since(next.asked); next.err == nil && (len(next.pieces) == 0 || !next.pieces[0].holds(from, l.export.Bytes)) {
+		next.took = time.Since(next.asked)
+		if next.err == nil && (len(next.pieces) == 0 || !next.pieces[0].holds(from, l.export.Bytes)) {
 			next.err = l.errInvalid(from)
 		}
 	})
@@ -115,7 +117,8 @@ func (l *lister) askAhead(ctx context.Context) {
 func (l *lister) awaitNext() error {
 	next := l.next
 	<-next.done
-	if l.next = nil; next.err != nil && next.offset < l.offset {
+	l.next = nil
+	if next.err != nil && next.offset < l.offset {
 		l.pieces = nil // the bytes at its offset may have been confirmed and let go meanwhile, so only a new request can tell
 		return nil
 	} else if next.err != nil {

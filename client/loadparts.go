@@ -138,7 +138,8 @@ func (u *upload) Write(p []byte) (int, error) {
 			line, _, _ := bytes.Cut(rest, []byte{'\n'})
 			n = min(len(rest), len(line)+1)
 		}
-		if u.unsent, rest = append(u.unsent, rest[:n]...), rest[n:]; len(u.unsent) >= loadBatchBytes {
+		u.unsent, rest = append(u.unsent, rest[:n]...), rest[n:]
+		if len(u.unsent) >= loadBatchBytes {
 			u.send(bytes.LastIndexByte(u.unsent, '\n') + 1)
 		}
 	}

@@ -187,7 +187,8 @@ func (s *nodeSet) pick(preferred *node, failed []*node) *node {
 			bestRank, ties = rank, 0
 		}
 		if rank == bestRank {
-			if ties++; rand.IntN(ties) == 0 {
+			ties++
+			if rand.IntN(ties) == 0 {
 				best = n
 			}
 		}
@@ -306,7 +307,8 @@ func (s *nodeSet) healthy(n *node) bool {
 	defer s.reusing.Delete(&connected)
 	connected.Store(new(time.Now())) // a caller's transport may give no account
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(conn httptrace.GotConnInfo) {
-		if connected.Store(new(time.Now())); conn.Reused {
+		connected.Store(new(time.Now()))
+		if conn.Reused {
 			s.reusing.Store(&connected, restart)
 		}
 	}})
@@ -325,7 +327,8 @@ func (s *nodeSet) healthy(n *node) bool {
 	s.noteRoundTrip(time.Since(*connected.Load()))
 	body, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes)) // a body that was cut short fails isHealthy
 	healthy := resp.StatusCode == http.StatusOK && isHealthy(body)
-	if n.running.Store(healthy || resp.Header.Get(errorHeader) != ""); n.running.Load() {
+	n.running.Store(healthy || resp.Header.Get(errorHeader) != "")
+	if n.running.Load() {
 		n.noteAnswer()
 	}
 	return healthy

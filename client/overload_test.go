@@ -50,7 +50,8 @@ func TestAnOutageMultipliesNoLoadAndLeavesNoCallWaiting(t *testing.T) {
 		var refused atomic.Int64
 		end := time.Now().Add(outage)
 		cluster.SetFault(refuseReads(base.Unavailable, end, &refused))
-		if offerReads(t, c, reads, id); refused.Load() > 4*reads || time.Since(end) > 1500*time.Millisecond {
+		offerReads(t, c, reads, id)
+		if refused.Load() > 4*reads || time.Since(end) > 1500*time.Millisecond {
 			t.Errorf("%d reads were refused %d times, and the last was served %v after the outage", reads, refused.Load(), time.Since(end))
 		}
 	})
@@ -65,7 +66,8 @@ func TestABacklogIsNotRefusedAgainAndAgain(t *testing.T) {
 		var refused atomic.Int64
 		end := time.Now().Add(2 * outage)
 		cluster.SetFault(refuseReads(base.Busy, end, &refused))
-		if offerReads(t, c, reads, 1); refused.Load() > 2*reads || time.Since(end) > 2*time.Second {
+		offerReads(t, c, reads, 1)
+		if refused.Load() > 2*reads || time.Since(end) > 2*time.Second {
 			t.Errorf("%d reads were refused %d times, and the last was served %v after the overload", reads, refused.Load(), time.Since(end))
 		}
 	})
@@ -103,7 +105,8 @@ func TestSlowReadsAreNotAllRepeated(t *testing.T) {
 			time.Sleep(time.Duration(f.ID%2) * 400 * time.Millisecond)
 			reply(answer)
 		})
-		if offerReads(t, s.client, reads, 1); s.calls.Load() > reads*13/10 {
+		offerReads(t, s.client, reads, 1)
+		if s.calls.Load() > reads*13/10 {
 			t.Errorf("%d reads were sent %d times", reads, s.calls.Load())
 		}
 		time.Sleep(time.Second)
@@ -126,7 +129,8 @@ func TestANodeThatHasStalledIsNotFloodedWithConnections(t *testing.T) {
 			}
 			serve(w, r)
 		})
-		if offerReads(t, s.client, 1000, 1); plain.Load() > 10 {
+		offerReads(t, s.client, 1000, 1)
+		if plain.Load() > 10 {
 			t.Errorf("it was sent %d plain requests, each on a connection of its own", plain.Load())
 		}
 	})

@@ -81,7 +81,8 @@ func (c *Client) partsOf(ctx context.Context, latest func() *Export) iter.Seq2[P
 					break
 				}
 			}
-			if after = page.Next; after == "" {
+			after = page.Next
+			if after == "" {
 				return
 			}
 		}

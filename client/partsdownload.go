@@ -102,7 +102,8 @@ func (all *partsDownload) pass(ctx context.Context) error {
 	}
 	return d.run(ctx, opts, list, func(f *fetch) error {
 		s := f.span
-		if hash.Write(*f.data); f.end() < s.part.Offset+s.part.Bytes {
+		hash.Write(*f.data)
+		if f.end() < s.part.Offset+s.part.Bytes {
 			return nil
 		}
 		defer partBuffers.put(s.buffer)
@@ -131,7 +132,8 @@ func (all *partsDownload) list(ctx context.Context, d *download, from int64, sta
 		if err != nil {
 			return err
 		}
-		if index++; !all.Shard.Has(index) || p.Offset < from || all.Has != nil && all.Has(p) {
+		index++
+		if !all.Shard.Has(index) || p.Offset < from || all.Has != nil && all.Has(p) {
 			continue
 		}
 		home, path := splitDownloadURL(p.URL)

@@ -58,7 +58,8 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	}
 	// The calls of a busy node would reach it all the same through the others, and cost more.
 	impatient := errors.Is(f.err, errSilent) && r.onlyBusy(n)
-	if r.needed = !impatient; f.code == "" && !impatient {
+	r.needed = !impatient
+	if f.code == "" && !impatient {
 		r.client.nodes.suspect(n)
 	}
 	// Seen from behind a proxy, a node's own address may belong to something else. So only
@@ -90,7 +91,8 @@ func (r *retrier) next(ctx context.Context, n *node, f *failure) error {
 	if r.client.onStall != nil {
 		r.client.onStall(err, time.Since(r.since)+wait)
 	}
-	if r.pause(ctx, wait, f); ctx.Err() != nil {
+	r.pause(ctx, wait, f)
+	if ctx.Err() != nil {
 		return fmt.Errorf("%w, after: %w", ended(ctx), err)
 	}
 	return nil

@@ -65,7 +65,8 @@ func (p *places) allows(name rangeName) bool {
 
 func adjust(counts map[rangeName]int, by int, names ...rangeName) {
 	for _, name := range names {
-		if counts[name] += by; counts[name] == 0 {
+		counts[name] += by
+		if counts[name] == 0 {
 			delete(counts, name)
 		}
 	}
@@ -79,7 +80,8 @@ func (p *places) ask(began time.Time, ranges func() []rangeName) *ticket {
 	if p.held == nil {
 		p.wanted, p.held, p.waiting = map[rangeName]int{}, map[rangeName]int{}, map[rangeName]*list.List{}
 	}
-	if me.crowded = p.used >= p.few(); me.crowded {
+	me.crowded = p.used >= p.few()
+	if me.crowded {
 		p.mu.Unlock()
 		me.ranges = ranges()
 		p.mu.Lock()
@@ -117,7 +119,8 @@ func (me *ticket) joinByAge(line *list.List) *list.Element {
 
 func (p *places) dequeue(w *ticket) {
 	line := p.waiting[w.against]
-	if line.Remove(w.queued); line.Len() == 0 {
+	line.Remove(w.queued)
+	if line.Len() == 0 {
 		delete(p.waiting, w.against)
 	}
 	w.queued = nil
@@ -138,7 +141,8 @@ func (me *ticket) leave() {
 	p := me.among
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if adjust(p.wanted, -1, me.ranges...); me.queued != nil {
+	adjust(p.wanted, -1, me.ranges...)
+	if me.queued != nil {
 		p.dequeue(me)
 		return
 	}
@@ -205,7 +209,8 @@ func (c *Client) attemptInTurn(ctx context.Context, n *node, call *call, retry *
 		f.uncertain = false // see [Client.doCommit]
 		return nil, f
 	}
-	if call.land(f); f == nil {
+	call.land(f)
+	if f == nil {
 		n.room.noteCommit(began)
 	} else if f.code == Busy && call.isWithdrawn() {
 		f.transient = false

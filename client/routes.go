@@ -183,7 +183,8 @@ func (r *routes) refresh() error {
 	for _, rng := range ranges {
 		if _, ok := known[rng.Leader]; !ok {
 			n := r.client.nodes.learn(rng.Leader)
-			if known[rng.Leader] = n; n != nil {
+			known[rng.Leader] = n
+			if n != nil {
 				n.own.Store(true)
 			}
 		}

@@ -36,7 +36,8 @@ func TestTheBacklogOfAHotKeyCostsFewCallsAndDelaysNoOtherKey(t *testing.T) {
 			must.Equal(t, "the wait for another key", time.Since(began), 0)
 		}
 		hot.Wait()
-		if time.Sleep(time.Second); s.calls.Load() > 100 {
+		time.Sleep(time.Second)
+		if s.calls.Load() > 100 {
 			t.Errorf("3,030 reads made %d calls", s.calls.Load())
 		}
 	})

@@ -11,13 +11,15 @@ func (c *Client) byKeyOrURL(ctx context.Context, byKey call, signedURL, ending s
 	var refused error
 	if path == "" || !c.keyRefused.Load() {
 		body, err := c.do(ctx, &byKey)
-		if refused = err; path == "" || CodeOf(err) != Unauthorized {
+		refused = err
+		if path == "" || CodeOf(err) != Unauthorized {
 			return body, err
 		}
 	}
 	body, err := c.do(ctx, &byURL)
 	useless := CodeOf(err) == NotFound || CodeOf(err) == Forbidden // the node is of an earlier release, or the cluster's secret has changed
-	switch c.keyRefused.Store(!useless); {
+	c.keyRefused.Store(!useless)
+	switch {
 	case !useless:
 		return body, err
 	case refused != nil:

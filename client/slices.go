@@ -45,7 +45,8 @@ func (c *Client) AwaitExport(ctx context.Context, export Export, onProgress func
 		if err != nil {
 			return export, err
 		}
-		if export = now; !export.Preparing() && export.State != "active" {
+		export = now
+		if !export.Preparing() && export.State != "active" {
 			return export, base.Expired(base.EndReason(export.Reason))
 		}
 	}

@@ -152,7 +152,8 @@ func (s *streamConn) tick() {
 	case len(s.pending) == 0:
 		s.idleFor++
 	default:
-		if s.silentFor++; s.silentFor == 1 {
+		s.silentFor++
+		if s.silentFor == 1 {
 			go s.send(stream.Frame{Kind: stream.Ping})
 		}
 	}
@@ -167,7 +168,8 @@ func (s *streamConn) tick() {
 func (s *streamConn) retire() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.retired = true; len(s.pending) == 0 {
+	s.retired = true
+	if len(s.pending) == 0 {
 		s.closeLocked(nil)
 	}
 }

@@ -230,7 +230,8 @@ func TestNoStreamGoesThroughALoadBalancer(t *testing.T) {
 	cluster := fake.New(t, 1)
 	var upgrades atomic.Int32
 	balancer := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
-		if r.SetURL(must.Get(url.Parse(cluster.Nodes[0].URL))); r.In.URL.Path == stream.Path {
+		r.SetURL(must.Get(url.Parse(cluster.Nodes[0].URL)))
+		if r.In.URL.Path == stream.Path {
 			upgrades.Add(1)
 		}
 	}})

@@ -142,7 +142,8 @@ func (c *Client) awaitRoom(ctx context.Context, n *node, call *call, limit <-cha
 		if s := c.streamTo(n); s != nil && s.hasRoom(call.frame.Kind) {
 			return false, nil
 		}
-		if look, detours = time.After(detourLook), nil; n.up.Load() || len(n.room.detours) < fewDetours {
+		look, detours = time.After(detourLook), nil
+		if n.up.Load() || len(n.room.detours) < fewDetours {
 			detours = n.room.detours
 		}
 	}

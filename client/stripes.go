@@ -50,7 +50,8 @@ func (f *fetch) receiveStriped(tag piece.Tag, body *watchedBody) error {
 	for at := had; at < end; {
 		n, err := body.Read(frames[at:end])
 		at += n
-		if *p.frames = frames[:at]; err == io.EOF { //nolint:errorlint // a wrapped one is a dropped link
+		*p.frames = frames[:at]
+		if err == io.EOF { //nolint:errorlint // a wrapped one is a dropped link
 			return nil // if that is too soon, it is a bad answer
 		} else if err != nil && at < end {
 			return err
@@ -73,7 +74,8 @@ func (f *fetch) receiveStriped(tag piece.Tag, body *watchedBody) error {
 	}
 	for _, s := range slices.Backward(stripes) {
 		<-s.done
-		if *p.frames = frames[:len(*p.frames)+s.got]; s.got < len(s.into) {
+		*p.frames = frames[:len(*p.frames)+s.got]
+		if s.got < len(s.into) {
 			return errors.Join(errStripeCut, context.Cause(ctx))
 		}
 	}

@@ -20,7 +20,8 @@ func TestOnlyALargeCommitIsGivenTimeToArrive(t *testing.T) {
 			cluster := fake.New(t, 1)
 			var attempts atomic.Int32
 			onTransactions(cluster, func(attempt int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-				if attempts.Add(1); attempt > 1 || wait.For(r.Context(), 55*time.Second) == nil {
+				attempts.Add(1)
+				if attempt > 1 || wait.For(r.Context(), 55*time.Second) == nil {
 					serve(w, r)
 				}
 			})

@@ -86,7 +86,8 @@ func newWindow(opts DownloadOptions) *window {
 // awaitRoom returns how many pieces may enter, and how many of them may share a request.
 func (w *window) awaitRoom(ctx context.Context) (pieces, perRequest int, _ error) {
 	for {
-		if pieces, perRequest = w.room(time.Now()); pieces > 0 {
+		pieces, perRequest = w.room(time.Now())
+		if pieces > 0 {
 			return pieces, perRequest, nil
 		}
 		select {
@@ -114,7 +115,8 @@ func (w *window) room(now time.Time) (pieces, perRequest int) {
 		most = int(min(int64(most), mostBytes*int64(len(w.places))/w.bytes))
 	}
 	limit, group := max(w.limit, w.connections), 1
-	if perRequest = limit / max(w.connections, leastWindow); perRequest > 1 && len(w.places) > 0 {
+	perRequest = limit / max(w.connections, leastWindow)
+	if perRequest > 1 && len(w.places) > 0 {
 		group = max(min(limit, most)/groupsPerWindow, 1)
 	}
 	if min(limit-w.asked, most-len(w.places)) < group {
@@ -130,7 +132,8 @@ func (w *window) enter(p Piece) *place {
 	at := &place{near: make(chan struct{}), bytes: int64(w.density * float64(p.Bytes))}
 	w.places = append(w.places, at)
 	w.bringNear()
-	if w.asked, w.bytes = w.asked+1, w.bytes+at.bytes; len(w.holders) < maxAsked {
+	w.asked, w.bytes = w.asked+1, w.bytes+at.bytes
+	if len(w.holders) < maxAsked {
 		w.holders[p.Node] = true
 	}
 	return at

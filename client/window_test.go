@@ -65,7 +65,8 @@ func TestWindowAdapts(t *testing.T) {
 		most := 0
 		for i := range 1500 {
 			took := rendering
-			if w.fill(); i > 500 {
+			w.fill()
+			if i > 500 {
 				took = tc.then
 			}
 			if i > 1000 {
@@ -94,7 +95,8 @@ func TestWindowKeepsInStoreWhatTheWriterWillSoonTake(t *testing.T) {
 
 func TestOneLatePieceHoldsUpNoOtherUntilMemoryIsFull(t *testing.T) {
 	w := &windowTest{window: newWindow(DownloadOptions{}), nodes: 4, pieceBytes: 3 << 20}
-	if w.landFrom(1); w.bytes > maxWindowBytes || w.bytes < maxWindowBytes*9/10 {
+	w.landFrom(1)
+	if w.bytes > maxWindowBytes || w.bytes < maxWindowBytes*9/10 {
 		t.Errorf("%d pieces entered, which take %d bytes", w.entered, w.bytes)
 	}
 	for i, at := range w.places {

@@ -43,7 +43,8 @@ func TestACommitIsWithdrawnFromItsNodeInTimeToLearnItsOutcome(t *testing.T) {
 				case stream.Commit:
 					sent.Add(1)
 					<-cancelled
-					if time.Sleep(time.Second); !hasBegun {
+					time.Sleep(time.Second)
+					if !hasBegun {
 						reply(refusalOf(f.ID, base.Busy))
 						return
 					}
@@ -81,7 +82,8 @@ func TestALateAnswerEndsTheDoubtAboutAnAttemptThatWasGivenUp(t *testing.T) {
 					code = c.late
 					time.Sleep(c.after)
 				}
-				if time.Sleep(time.Until(end)); f.Kind == stream.Commit && code != "" {
+				time.Sleep(time.Until(end))
+				if f.Kind == stream.Commit && code != "" {
 					reply(refusalOf(f.ID, code))
 				} else {
 					reply(run())
@@ -119,7 +121,8 @@ func TestACommitThatAStalledNodeRefusesIsNotLeftInDoubt(t *testing.T) {
 		s := startStreaming(t)
 		end := time.Now().Add(6 * time.Second)
 		s.set(func(_ net.Conn, f stream.Frame, run func() stream.Frame, reply func(stream.Frame)) {
-			if time.Sleep(time.Until(end)); f.Kind == stream.Commit {
+			time.Sleep(time.Until(end))
+			if f.Kind == stream.Commit {
 				reply(refusalOf(f.ID, base.Busy))
 			} else {
 				reply(run())

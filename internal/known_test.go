@@ -29,7 +29,8 @@ func TestEveryKnownIssueHasATestAndALineInTheREADME(t *testing.T) {
 	must.Do(filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(path, "_test.go") {
 			for _, mark := range knownMark.FindAllStringSubmatch(string(must.Get(os.ReadFile(path))), -1) {
-				if marked[mark[1]] = true; mark[1] == "" || !listed[mark[1]] {
+				marked[mark[1]] = true
+				if mark[1] == "" || !listed[mark[1]] {
 					t.Errorf("%s marks %q, which is not among the README's known issues", path, mark[1])
 				}
 			}

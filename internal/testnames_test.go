@@ -29,7 +29,8 @@ func TestTheTestsThatTheDocsNameExist(t *testing.T) {
 	checked := 0
 	for _, page := range must.Get(filepath.Glob("../docs/*.md")) {
 		for _, name := range namedTest.FindAllStringSubmatch(prose(page), -1) {
-			if checked++; !exists[name[1]+name[2]] {
+			checked++
+			if !exists[name[1]+name[2]] {
 				t.Errorf("%s names the test %s, which does not exist", page, name[0])
 			}
 		}

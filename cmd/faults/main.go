@@ -64,7 +64,8 @@ func main() {
 		fmt.Fprintln(os.Stderr, "faults:", err)
 		os.Exit(2)
 	}
-	if faults.Report(os.Stdout, verdict); len(verdict.Broken) > 0 {
+	faults.Report(os.Stdout, verdict)
+	if len(verdict.Broken) > 0 {
 		os.Exit(1)
 	}
 }

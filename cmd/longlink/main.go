@@ -47,7 +47,8 @@ func run() (err error) {
 		}
 		return nil
 	})
-	if flag.Parse(); flag.NArg() == 0 || *mbit <= 0 || shape.RoundTrip <= 0 {
+	flag.Parse()
+	if flag.NArg() == 0 || *mbit <= 0 || shape.RoundTrip <= 0 {
 		return errors.New("give a command, and a rate and a round trip above 0")
 	}
 	shape.BitsPerSecond = *mbit * 1e6

@@ -73,7 +73,8 @@ func (n night) run(ctx context.Context, cfg *config, s system, keys *accounts) (
 	}
 	var waits []time.Duration
 	if !n.control {
-		if waits = make([]time.Duration, s.plan(n)); len(waits) == 0 {
+		waits = make([]time.Duration, s.plan(n))
+		if len(waits) == 0 {
 			return nil, nil
 		}
 	}

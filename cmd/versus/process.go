@@ -48,7 +48,8 @@ func (l launcher) do(job func() error) error {
 // output, unless the command has its own.
 func output(cmd *exec.Cmd, start func(*exec.Cmd) error) (string, error) {
 	var out, complaints strings.Builder
-	if cmd.Stderr = &complaints; cmd.Stdout == nil {
+	cmd.Stderr = &complaints
+	if cmd.Stdout == nil {
 		cmd.Stdout = &out
 	}
 	err := start(cmd)

@@ -39,7 +39,8 @@ func PrefixSpan(table TableID, prefix []byte) Span {
 	for end[len(end)-1] == 0xff {
 		end = end[:len(end)-1]
 	}
-	if end[len(end)-1]++; len(end) < tablePrefixLen {
+	end[len(end)-1]++
+	if len(end) < tablePrefixLen {
 		return Span{start, TableSpan(table).End}
 	}
 	return Span{start, Key(end)}

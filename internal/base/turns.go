@@ -8,7 +8,8 @@ func InTurns[Item any, Group comparable](items []Item, groupOf func(Item) Group)
 	turns := map[Group]int{}
 	for _, item := range items {
 		turn := turns[groupOf(item)]
-		if turns[groupOf(item)]++; turn == len(rounds) {
+		turns[groupOf(item)]++
+		if turn == len(rounds) {
 			rounds = append(rounds, nil)
 		}
 		rounds[turn] = append(rounds[turn], item)

@@ -61,7 +61,8 @@ func (a *activity) take() (list []meta.Activity) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for id, u := range a.uses {
-		if u.settle(time.Now()); u.active {
+		u.settle(time.Now())
+		if u.active {
 			list = append(list, meta.Activity{Export: id, SentBytes: u.sent, Stalled: u.stalled})
 			u.active, u.sent, u.stalled = false, 0, 0
 		}

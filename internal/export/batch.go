@@ -67,7 +67,8 @@ func (d *download) sendCached(ctx context.Context, got cache.Obtained, textBytes
 		if err != nil {
 			return err
 		}
-		if whole = got.Open(); whole == nil {
+		whole = got.Open()
+		if whole == nil {
 			return errStackLost
 		}
 	}

@@ -68,7 +68,8 @@ func (b batch) fetch(t *testing.T, key string) (whole, stacks int, err error) {
 			return whole, stacks, err
 		}
 		text := must.Get(must.Get(piece.NewCodec()).AppendText(nil, frames, frames.PlainLen(), columns.NewDecoder(must.Get(schema.Compile(*b.export.Schema)), base.NDJSON)))
-		if whole++; e.Shape.Patched() {
+		whole++
+		if e.Shape.Patched() {
 			text, stacks = must.Get(patch.Resolve(nil, text, e.Shape.Base)), stacks+1
 		}
 		must.Equal(t, "right bytes", bytes.Equal(text, b.want[e.Offset:][:lengths[e.Offset]]), true)

@@ -90,7 +90,8 @@ func TestPatchesAddATenthToColumnsAtMost(t *testing.T) {
 			l.put(l.ledger.Row(l.ledger.Account(n*190+i), 1))
 		}
 		at := l.pin(nil)
-		if p.check(at, base.CSV); len(p.takeShown()) == 0 {
+		p.check(at, base.CSV)
+		if len(p.takeShown()) == 0 {
 			afresh++
 		}
 		l.unpin(at.ts)

@@ -24,7 +24,8 @@ func TestASmallSliceDoesNotWaitBehindStalledScans(t *testing.T) {
 		prepare(t, c, share(0, 20))
 		defer c.Nodes[0].HoldCores(t.Context())()
 		id := c.Slice(base.NDJSON, share(1, 20))
-		if time.Sleep(time.Second / 2); !c.Prepared(id) {
+		time.Sleep(time.Second / 2)
+		if !c.Prepared(id) {
 			t.Fatalf("a slice of %d cached batches is not measured", len(c.Sections))
 		}
 		wantSlice(t, c, open(t, c.Nodes[0], meta.Export{ID: id}), share(1, 20))

@@ -84,7 +84,8 @@ func (f *File) reply(ctx context.Context, p filePiece, as form, question []byte)
 	err = f.retry(ctx, func(round int) error {
 		return c.attempt(ctx, round, func(c comparison) {
 			r.digest = c.holds.Digest
-			if r.body, refusal = c.reply(ctx); int64(len(r.body)) > min(c.holds.Tag.Bytes, delta.MaxMessageBytes) {
+			r.body, refusal = c.reply(ctx)
+			if int64(len(r.body)) > min(c.holds.Tag.Bytes, delta.MaxMessageBytes) {
 				r.body = nil
 			}
 		})
@@ -121,7 +122,8 @@ func (c comparison) attempt(ctx context.Context, round int, use func(comparison)
 	if err != nil {
 		return err
 	}
-	if c.frames = b.Frames; got.Left() {
+	c.frames = b.Frames
+	if got.Left() {
 		spare := new(piece.Buffer) // b may share its memory with the cache by now
 		defer spare.Recycle()
 		if index, ok := got.Index(ctx, spare); ok {
@@ -140,7 +142,8 @@ func (c comparison) attempt(ctx context.Context, round int, use func(comparison)
 		return err
 	}
 	defer s.comparisons.Release(1)
-	if c.holds = got.Holds; c.summary.Hashes == nil || c.question != nil && !render.IsOneBlock(c.frames) {
+	c.holds = got.Holds
+	if c.summary.Hashes == nil || c.question != nil && !render.IsOneBlock(c.frames) {
 		if c.text, err = c.decode(ctx); err != nil {
 			return err
 		}

@@ -103,7 +103,8 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 			for range instants {
 				if len(partners) == 0 || random.IntN(10) == 0 {
 					p := l.newPartner()
-					if partners, joined[p] = append(partners, p), l.now; dropping {
+					partners, joined[p] = append(partners, p), l.now
+					if dropping {
 						p.drops = rand.New(rand.NewPCG(seed, 1))
 					}
 				}
@@ -114,7 +115,8 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 					lastSeen[hash] = at.ts
 				}
 
-				if l.splitAt(""); random.IntN(8) == 0 {
+				l.splitAt("")
+				if random.IntN(8) == 0 {
 					l.splitAt(l.key(l.anyID(random)))
 				}
 				switch n := l.nodes[random.IntN(2)]; random.IntN(8) {
@@ -165,7 +167,8 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 				if onDisk := n.cacheOnDisk(); onDisk != n.service.CacheBytes() || onDisk > o.cacheBytes {
 					t.Errorf("%d bytes on disk, %d reported, and the limit is %d", onDisk, n.service.CacheBytes(), o.cacheBytes)
 				}
-				if n.service.DropCache(); n.service.CacheBytes() != 0 || n.cacheOnDisk() != 0 {
+				n.service.DropCache()
+				if n.service.CacheBytes() != 0 || n.cacheOnDisk() != 0 {
 					t.Errorf("an emptied cache reports %d bytes", n.service.CacheBytes())
 				}
 			}
@@ -198,11 +201,13 @@ func TestOneChangeCostsOneRowOrOneBlock(t *testing.T) {
 						p, first := l.newPartner(), l.pin(nil)
 						change(l)
 						second := l.pin(nil)
-						if p.declines = grain == "block"; way == "backward" {
+						p.declines = grain == "block"
+						if way == "backward" {
 							first, second = second, first
 						}
 						p.check(first, base.NDJSON)
-						if l.unpin(first.ts); way == "restarted" {
+						l.unpin(first.ts)
+						if way == "restarted" {
 							l.restart()
 						}
 						cost := l.cost(func() { p.check(second, base.NDJSON) })
@@ -283,7 +288,8 @@ func TestLookUpIsNotMisledByWritesWhileItReads(t *testing.T) {
 	rows, got := instant.Read(view, instant.Span), []string{}
 	keys, _ := rows.Written(first.ts)
 	must.Do(rows.LookUp(keys, first.ts, func(_ base.Key, row schema.Row) error {
-		if got = append(got, ""); row != nil {
+		got = append(got, "")
+		if row != nil {
 			got[len(got)-1] = string(l.schema.AppendLine(nil, base.NDJSON, row))
 		}
 		return nil
@@ -412,7 +418,8 @@ func TestStacksAreBounded(t *testing.T) {
 					l.put(l.ledger.Row(l.ledger.Account(int64(n)), uint32(i)))
 				}
 				at := l.pin(nil)
-				if p.check(at, base.CSV); len(p.takeShown()) == 0 {
+				p.check(at, base.CSV)
+				if len(p.takeShown()) == 0 {
 					afresh++
 				}
 				l.unpin(at.ts)
@@ -464,14 +471,16 @@ func TestWhoIsSentPatches(t *testing.T) {
 		must.Do(err)
 		got := must.Get(io.ReadAll(resp.Body))
 		must.Do(resp.Body.Close())
-		if must.Equal(t, name+": status", resp.StatusCode, max(tc.status, http.StatusOK)); tc.status != 0 {
+		must.Equal(t, name+": status", resp.StatusCode, max(tc.status, http.StatusOK))
+		if tc.status != 0 {
 			continue
 		}
 		if tc.encoding == "zstd" {
 			got = must.Get(decoder.DecodeAll(got, nil))
 		}
 		announced := resp.Header.Get(patch.ShapeHeader)
-		if must.Equal(t, name+": patched", announced != "", tc.patched); tc.patched {
+		must.Equal(t, name+": patched", announced != "", tc.patched)
+		if tc.patched {
 			got = must.Get(patch.Resolve(nil, got, must.Get(patch.ParseShape(announced)).Base))
 		}
 		must.Equal(t, name+": right bytes", slices.Equal(got, want), true)
@@ -524,7 +533,8 @@ func BenchmarkNextInstant(b *testing.B) {
 						}
 						at := l.pin(nil)
 						e := p.export(at, base.NDJSON)
-						if l.unpin(last.ts); source != "log" {
+						l.unpin(last.ts)
+						if source != "log" {
 							l.restart()
 						}
 						if strings.HasSuffix(way, "afresh") {

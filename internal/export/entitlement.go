@@ -30,7 +30,8 @@ func (e *entitlements) learn(v *meta.View) {
 	}
 	keys := make(map[meta.KeyID]entitlement, len(v.Keys))
 	for _, key := range v.Keys {
-		if keys[key.ID] = e.keys[key.ID]; keys[key.ID].since == 0 || keys[key.ID].revision != key.Revision {
+		keys[key.ID] = e.keys[key.ID]
+		if keys[key.ID].since == 0 || keys[key.ID].revision != key.Revision {
 			keys[key.ID] = entitlement{piece.Entitlement(v.Ceiling), key.Revision}
 		}
 	}

@@ -151,7 +151,8 @@ func (f *File) Pieces(ctx context.Context, offset int64) ([]Piece, error) {
 			break // if the error persists, the client gets it when it asks for the rest
 		}
 		list = append(list, f.describe(p))
-		if offset = p.end; offset < f.Size() && f.startsCostlySection(w.ctx, offset) {
+		offset = p.end
+		if offset < f.Size() && f.startsCostlySection(w.ctx, offset) {
 			sections++
 		}
 	}
@@ -160,7 +161,8 @@ func (f *File) Pieces(ctx context.Context, offset int64) ([]Piece, error) {
 
 // expectSections asks at once for the pieces of the sections from an offset on, so that a listing does not wait for one replica after another.
 func (f *File) expectSections(ctx context.Context, offset int64) {
-	if offset = max(offset, int64(len(f.header))); offset >= f.Size() {
+	offset = max(offset, int64(len(f.header)))
+	if offset >= f.Size() {
 		return
 	}
 	sections, first, _, err := f.sectionAt(ctx, offset)
@@ -274,7 +276,8 @@ func (f *File) retry(ctx context.Context, attempt func(round int) error) error {
 		if ctx.Err() != nil {
 			break
 		}
-		if last = err; base.CodeOf(err) == base.SnapshotExpired || base.CodeOf(err) == base.PreconditionFailed {
+		last = err
+		if base.CodeOf(err) == base.SnapshotExpired || base.CodeOf(err) == base.PreconditionFailed {
 			return err
 		}
 		f.service.metrics.Retries.Inc()

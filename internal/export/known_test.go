@@ -20,7 +20,8 @@ func TestASliceBeginsBeforeItsWholeTableHasBeenScanned(t *testing.T) {
 		c.Nodes[0].ScanDelay.Store(int64(time.Second))
 		id := c.Slice(base.NDJSON, share(0, 20))
 		known.Bug(t, "late-slices", func() error {
-			if time.Sleep(time.Minute); !c.Prepared(id) {
+			time.Sleep(time.Minute)
+			if !c.Prepared(id) {
 				return known.Broken("the slice has no first byte, though %d of %d rows have been scanned", scanned(c), len(c.Rows))
 			}
 			return nil

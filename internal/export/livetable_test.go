@@ -114,7 +114,8 @@ func newLiveTable(t testing.TB, o liveOptions) *liveTable {
 	l.view.Store(meta.NewView(catalog))
 
 	for n := range o.Rows {
-		if l.put(l.ledger.Row(l.ledger.ID(n), uint32(n))); n%1000 == 0 {
+		l.put(l.ledger.Row(l.ledger.ID(n), uint32(n)))
+		if n%1000 == 0 {
 			l.buffer.Commit()
 		}
 	}
@@ -196,7 +197,8 @@ func (l *liveTable) delete(id int64) {
 // pin takes an instant. last, if not nil, makes the write that has the instant's own timestamp.
 func (l *liveTable) pin(last func()) pinned {
 	ts := l.now + 1
-	if l.apply(ranges.Command{Arm: ts}); last != nil {
+	l.apply(ranges.Command{Arm: ts})
+	if last != nil {
 		last()
 	}
 	l.now = ts

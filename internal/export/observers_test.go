@@ -66,7 +66,8 @@ func TestTheOtherObserverAnswersForOneThatFails(t *testing.T) {
 				harm(c.first)
 				whole, sliced := c.download()
 				must.Equal(c.t, "rows that voters scanned", c.scannedByVoters(), 0)
-				if c.t.Log(whole, sliced); max(whole, sliced) >= 10*time.Second { // in simulated time
+				c.t.Log(whole, sliced)
+				if max(whole, sliced) >= 10*time.Second { // in simulated time
 					c.t.Errorf("a whole copy took %v, and a slice %v", whole, sliced)
 				}
 			})

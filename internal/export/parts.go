@@ -56,7 +56,8 @@ func (f *File) Parts(ctx context.Context, from, most int) (list []Part, err erro
 			}
 			return nil
 		})
-		switch run = run[:min(len(run), most-len(list))]; {
+		run = run[:min(len(run), most-len(list))]
+		switch {
 		case err != nil:
 		case len(run) > 0:
 			err = f.service.pacer.Wait(w.ctx, pace.Inspecting, len(run)/piecesPerSlice*piece.SliceBytes)

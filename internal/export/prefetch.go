@@ -91,7 +91,8 @@ func (f *File) fillOwnPieces(start, end int64, as form) error {
 			return err
 		}
 		req := f.request(p, as)
-		if start = p.end; s.supplier.Home(req.Piece()).ID != s.source.Self() {
+		start = p.end
+		if s.supplier.Home(req.Piece()).ID != s.source.Self() {
 			continue
 		}
 		b := s.ahead.TryGet()
@@ -99,7 +100,8 @@ func (f *File) fillOwnPieces(start, end int64, as form) error {
 			break
 		}
 		err = contain.Call(func() error { return s.supplier.Prefetch(ctx, req, b) })
-		if b.Release(); err != nil {
+		b.Release()
+		if err != nil {
 			return err
 		}
 	}

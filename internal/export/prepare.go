@@ -138,10 +138,12 @@ func (s *Service) start(ctx context.Context, m *preparing) {
 func (s *Service) persist(ctx context.Context, m *preparing, attempt func(round int) error) error {
 	for round := 0; ; round++ {
 		err := contain.Call(func() error { return attempt(round) })
-		if s.logPanic(err); err == nil || ctx.Err() != nil {
+		s.logPanic(err)
+		if err == nil || ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if s.metrics.Retries.Inc(); round == quietRounds {
+		s.metrics.Retries.Inc()
+		if round == quietRounds {
 			s.log.Warn("an export is waiting to be prepared", "snapshot_ts", m.TS, "error", err)
 		}
 		_ = wait.For(ctx, min(20*time.Millisecond<<min(round, quietRounds), time.Second)) // the next attempt sees that ctx has ended

@@ -73,8 +73,10 @@ func (r *reader) takeWhole(ctx context.Context, client piece.Entitlement, has *A
 	r.form, r.only = form{client, has.Columns != nil}, &p
 	r.verbatim = r.columns || has.Stack.Bytes == 0
 	current, err := r.await(ctx)
-	if r.verbatim = false; err == nil && current.Left() {
-		if whole = current.Open(); whole == nil {
+	r.verbatim = false
+	if err == nil && current.Left() {
+		whole = current.Open()
+		if whole == nil {
 			r.discardFrom(0)
 			current, err = r.await(ctx)
 		}
@@ -82,7 +84,8 @@ func (r *reader) takeWhole(ctx context.Context, client piece.Entitlement, has *A
 	if err != nil {
 		return nil, err
 	}
-	switch r.holds, r.end = current.Holds, current.end.Load(); {
+	r.holds, r.end = current.Holds, current.end.Load()
+	switch {
 	case r.columns && r.holds.Tag == has.Columns.Of:
 		r.offset += has.Columns.Bytes
 	case !r.columns && r.holds.Shape == has.Stack.Of:
@@ -133,7 +136,8 @@ func (r *reader) await(ctx context.Context) (*fetch, error) {
 			return nil, err
 		}
 		if current.err == nil && !r.arrived {
-			if r.arrived = true; r.only != nil || r.end <= current.end.Load() {
+			r.arrived = true
+			if r.only != nil || r.end <= current.end.Load() {
 				r.digest, r.textHash = &current.Holds.Digest, current.Holds.TextHash
 			}
 		}
@@ -175,7 +179,8 @@ func (r *reader) start(ctx context.Context, offset int64, spare *piece.Buffer) *
 			}
 			return err
 		})
-		if s.logPanic(err); err == nil {
+		s.logPanic(err)
+		if err == nil {
 			result.at = p.start
 			length := result.Holds.Shape.Total
 			if as.columns {
@@ -183,7 +188,8 @@ func (r *reader) start(ctx context.Context, offset int64, spare *piece.Buffer) *
 			}
 			result.end.Store(p.start + length)
 		}
-		if result.since = time.Now(); err != nil || result.Left() {
+		result.since = time.Now()
+		if err != nil || result.Left() {
 			b.Release()
 			return err
 		}

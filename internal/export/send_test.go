@@ -244,7 +244,8 @@ func TestRenderingsOutliveTheirExportForAWhile(t *testing.T) {
 		}
 		wantWholeFile(t, c, n, e)
 		c.ChangeExport(e.ID, func(e *meta.Export) { e.Ended = base.EndReleased })
-		if n.PruneAfter(tc.after); (n.CacheBytes() > 0) != tc.kept {
+		n.PruneAfter(tc.after)
+		if (n.CacheBytes() > 0) != tc.kept {
 			t.Errorf("%+v: the cache has %d bytes", tc, n.CacheBytes())
 		}
 	}
@@ -329,7 +330,8 @@ func TestActivity(t *testing.T) {
 		client, _ := stall(t, f)
 		time.Sleep(300 * time.Millisecond)
 		active()
-		if time.Sleep(500 * time.Millisecond); active() {
+		time.Sleep(500 * time.Millisecond)
+		if active() {
 			t.Error("a client that has stopped reading counts")
 		}
 		client.delivered.Add(1)

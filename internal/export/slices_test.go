@@ -210,7 +210,8 @@ func TestASlicesPiecesShowNothingOfTheRestOfTheTable(t *testing.T) {
 			for _, p := range pieces {
 				list += fmt.Sprintln(p.Offset, p.Size, p.Home.ID)
 			}
-			if lists = append(lists, list); len(pieces) < 2 {
+			lists = append(lists, list)
+			if len(pieces) < 2 {
 				t.Fatalf("there are only %d pieces", len(pieces))
 			}
 		}

@@ -33,7 +33,8 @@ type unpacked struct {
 func (u *unpacker) join() (leave func()) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.clients++; u.clients > 1 && u.slots.Load() == nil {
+	u.clients++
+	if u.clients > 1 && u.slots.Load() == nil {
 		u.slots.Store(new(make([]unpacked, u.memory.Count(unpackedFrames))))
 	}
 	return func() {
@@ -65,7 +66,8 @@ func (u *unpacker) appendPlain(dst, frame []byte, plainLen int64) (_ []byte, wor
 	slot := &(*slots)[binary.LittleEndian.Uint32(frame[len(frame)-4:])%uint32(len(*slots))]
 	slot.mu.Lock()
 	defer slot.mu.Unlock()
-	if worked = !bytes.Equal(slot.frame, frame); worked {
+	worked = !bytes.Equal(slot.frame, frame)
+	if worked {
 		slot.frame = slot.frame[:0]
 		if slot.plain, err = u.codec.AppendPlain(slot.plain[:0], frame, plainLen); err != nil {
 			return nil, true, err

@@ -22,7 +22,8 @@ func TestUnpackerSharesFramesAndConfusesNone(t *testing.T) {
 		return worked
 	}
 	leaveFirst, leaveSecond := u.join(), u.join()
-	if u.trim(); !unpack(0) || unpack(0) {
+	u.trim()
+	if !unpack(0) || unpack(0) {
 		t.Error("two clients did not decompress one frame just once")
 	}
 	var clients sync.WaitGroup
@@ -44,7 +45,8 @@ func TestUnpackerSharesFramesAndConfusesNone(t *testing.T) {
 	}
 
 	leaveFirst()
-	if u.trim(); u.slots.Load() != nil {
+	u.trim()
+	if u.slots.Load() != nil {
 		t.Error("one client keeps the memory")
 	}
 	leaveSecond()

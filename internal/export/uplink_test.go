@@ -28,7 +28,8 @@ func (u *thinUplink) RoundTrip(req *http.Request) (*http.Response, error) {
 			u.cancelled.Add(1)
 		}
 	}
-	if <-u.busy; err != nil {
+	<-u.busy
+	if err != nil {
 		return nil, err
 	}
 	return u.next.RoundTrip(req)

@@ -87,7 +87,8 @@ func TestDamageSinceTheLastCheckCostsOnlyTime(t *testing.T) {
 			patched := way%2 == 0
 			p.columns = way >= 2
 			l.dropCaches()
-			if p.download(e, want); patched {
+			p.download(e, want)
+			if patched {
 				l.put(l.ledger.Row(100, uint32(l.now)))
 				at := l.pin(nil)
 				e, want = p.export(at, base.NDJSON), l.want(at, base.NDJSON)

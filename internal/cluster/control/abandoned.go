@@ -41,7 +41,8 @@ func (l *Leader) abandonedRanges(s situation) abandoned {
 func (a abandoned) missed(out []base.Descriptor, live placement.Liveness) (missed []base.Descriptor) {
 	for _, d := range out {
 		if left := a[d.ID]; left != nil {
-			if d.Replicas = left.keepers; len(d.Replicas) == 0 || votersOn(d, live.Up) > 0 {
+			d.Replicas = left.keepers
+			if len(d.Replicas) == 0 || votersOn(d, live.Up) > 0 {
 				continue
 			}
 		}

@@ -162,7 +162,8 @@ func (l *Leader) most(nodes []meta.Node, holds func(meta.Load) bool) bool {
 	up, count := 0, 0
 	for _, n := range nodes {
 		if r := l.nodes[n.ID]; r != nil && l.up(n) {
-			if up++; holds(r.load) {
+			up++
+			if holds(r.load) {
 				count++
 			}
 		}

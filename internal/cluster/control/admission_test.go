@@ -62,7 +62,8 @@ func rush(l *Leader, a application, partners int, lease time.Duration) (admitted
 	for i := range partners {
 		l.waitlist.enter(func(others []applicant) *applicant {
 			a.newcomer, a.admitted = &applicant{meta.ExportID(fmt.Sprint(i)), []base.TableID{1}, lease}, others
-			if lastRefusal = l.admit(a); lastRefusal != nil {
+			lastRefusal = l.admit(a)
+			if lastRefusal != nil {
 				return nil
 			}
 			admitted++
@@ -96,7 +97,8 @@ func TestARushTooLargeToTrustWaitsForAMeasurement(t *testing.T) {
 			l, a := afterDownloading(meta.Load{}, 0)
 			l.sizes[1], a.active = c.tableBytes, nil
 			admitted, refusal := rush(l, a, 40, c.lease)
-			if must.Equal(t, name, admitted, c.want); admitted < 40 {
+			must.Equal(t, name, admitted, c.want)
+			if admitted < 40 {
 				must.Equal(t, name+": Retry-After", refusal.RetryAfter, measuringTime)
 			}
 		})

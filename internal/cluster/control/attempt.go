@@ -44,7 +44,8 @@ func (l *Leader) pinLoop() {
 		a := &attempt{Leader: l, turn: turn}
 		a.takeTurn()
 		var left time.Duration
-		if a.tables, left = l.pinner.due(); left <= 0 {
+		a.tables, left = l.pinner.due()
+		if left <= 0 {
 			attempts.Go(a.run)
 			continue
 		}
@@ -111,7 +112,8 @@ func (a *attempt) arm() error {
 	a.inspect(func(m *meta.Machine) { open.Lead = a.pinner.plan(a, &m.Catalog) })
 	open.Between = open.Lead > 0 && a.Book.Transport.Version() >= 5
 	begun, err := a.mustApply(a.ctx, &meta.Command{OpenPin: open})
-	if a.ts, a.refused = begun.TS, begun.Err != nil; err != nil {
+	a.ts, a.refused = begun.TS, begun.Err != nil
+	if err != nil {
 		return err
 	}
 	tell := func(tables []base.TableID) error {
@@ -133,7 +135,8 @@ func (a *attempt) arm() error {
 		} else { // a longer lead would not save a lower pin from being passed again
 			a.awaitLowerPins(anyPin)
 		}
-		if a.takeTurn(); !a.isOpen() {
+		a.takeTurn()
+		if !a.isOpen() {
 			return errPassed
 		}
 	}
@@ -201,10 +204,12 @@ func (a *attempt) broadcast(step func(context.Context, txn.Cluster) error, giveW
 		case !a.isOpen():
 			giveUp(errPassed)
 		case stall > leastStall:
-			if a.stalled = true; !a.pinner.holdsUp(tables, a.taken) {
+			a.stalled = true
+			if !a.pinner.holdsUp(tables, a.taken) {
 				continue
 			}
-			if a.pinner.stepAside(a, tables); a.hasTurn && giveWay != nil {
+			a.pinner.stepAside(a, tables)
+			if a.hasTurn && giveWay != nil {
 				giveUp(giveWay)
 			} else {
 				a.leaveTurn()

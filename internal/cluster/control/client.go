@@ -90,7 +90,8 @@ func (c *Client) callAfter(ctx context.Context, req *Request, first tried) (Resp
 			return resp, resp.Result.Err
 		}
 		if req.changes() && (resp.Begun || err != nil && !errors.Is(err, transport.ErrNotSent)) {
-			if doubt = true; req.Command != nil && req.Command.Origin != nil {
+			doubt = true
+			if req.Command != nil && req.Command.Origin != nil {
 				req.Command.Origin.Doubted = true
 			}
 		}
@@ -101,7 +102,8 @@ func (c *Client) callAfter(ctx context.Context, req *Request, first tried) (Resp
 			return resp, errTooLarge
 		}
 		// A node's hint about the leader may be as stale as the one before it, so the client never follows two hints in a row.
-		if hinted = !hinted && resp.Leader != "" && resp.Leader != addr; hinted {
+		hinted = !hinted && resp.Leader != "" && resp.Leader != addr
+		if hinted {
 			addr = resp.Leader
 			continue
 		}

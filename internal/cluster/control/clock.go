@@ -58,7 +58,8 @@ func (c *clock) note(node base.NodeID, r Reckoning, elapsed time.Duration) {
 		c.opinions[node] = &opinion{first: r, offset: r.Time.Add(-elapsed)}
 		return
 	}
-	if o.offset = max(o.offset, r.Time.Add(-elapsed)); r != o.first || r.Time == 0 {
+	o.offset = max(o.offset, r.Time.Add(-elapsed))
+	if r != o.first || r.Time == 0 {
 		o.whole, c.since = true, cmp.Or(c.since, elapsed)
 	}
 }
@@ -69,7 +70,8 @@ func (c *clock) settle(voters int, late bool) {
 	var counts []*opinion
 	for _, o := range c.opinions {
 		if o.whole {
-			if heard++; o.first.Time != 0 {
+			heard++
+			if o.first.Time != 0 {
 				counts = append(counts, o)
 			}
 		}
@@ -117,7 +119,8 @@ func (l *Leader) stamp(c *meta.Command) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	elapsed := l.elapsed()
-	if c.Now, c.Gap, c.Passed = l.clock.at(elapsed), l.clock.gap, walls.Passed(); l.clock.settled {
+	c.Now, c.Gap, c.Passed = l.clock.at(elapsed), l.clock.gap, walls.Passed()
+	if l.clock.settled {
 		c.Timers = l.timers.Read(elapsed)
 	}
 	if len(walls.Nodes) > 0 {
@@ -137,7 +140,8 @@ func (l *Leader) elapsed() time.Duration {
 func (l *Leader) tellTime(hb *Heartbeat, b *Briefing, losses uint32, logged base.Time) {
 	voters := l.voters()
 	if !l.clock.settled {
-		if l.clock.hear(hb.Node, hb.Clock, l.elapsed(), voters, losses); l.clock.gap != meta.NoGap {
+		l.clock.hear(hb.Node, hb.Clock, l.elapsed(), voters, losses)
+		if l.clock.gap != meta.NoGap {
 			l.Logger.Info("the meta group may have been down for longer than it has counted, so the leases that run now also go by its voters' wall clocks")
 		}
 	}
@@ -155,7 +159,8 @@ func (l *Leader) timeToServe(logged base.Time) base.Time {
 	}
 	now := l.clock.at(l.elapsed())
 	woke := now > l.lastTime.Add(downAfter)
-	if l.lastTime = now; now != 0 && (l.firstTime == 0 || woke) {
+	l.lastTime = now
+	if now != 0 && (l.firstTime == 0 || woke) {
 		l.firstTime = now
 		go func() { _, _ = l.propose(l.ctx, &meta.Command{}) }() // if this fails, the next round of supervise does it
 	}

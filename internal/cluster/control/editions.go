@@ -90,7 +90,8 @@ type record[T any] struct {
 }
 
 func (r *records[T, P]) copyOf(list []T) (copied []T, serials []serial) {
-	if r.pass++; r.byText == nil {
+	r.pass++
+	if r.byText == nil {
 		r.byText = map[string]*record[T]{}
 	}
 	copied, serials = slices.Grow(copied, len(list)), slices.Grow(serials, len(list))

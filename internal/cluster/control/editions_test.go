@@ -33,13 +33,15 @@ func TestEditsBringAnyRecentEditionUpToDateAndAreShort(t *testing.T) {
 		catalog.Version++
 		leader.publish(&catalog)
 		node, b := &nodes[random.IntN(len(nodes))], new(Briefing)
-		if leader.brief(&Heartbeat{Edition: node.Edition()}, b); step%7 == 0 {
+		leader.brief(&Heartbeat{Edition: node.Edition()}, b)
+		if step%7 == 0 {
 			continue // it is lost
 		}
 		text, want, got := statemachine.Encode(nil, b), statemachine.Encode(nil, &catalog), new(Briefing)
 		must.Get(got.UnmarshalMsg(text))
 		must.Get(node.Complete(got))
-		if sent, whole = sent+len(text), whole+len(want); !slices.Equal(statemachine.Encode(nil, got.Catalog), want) {
+		sent, whole = sent+len(text), whole+len(want)
+		if !slices.Equal(statemachine.Encode(nil, got.Catalog), want) {
 			t.Fatalf("the catalogs differ at step %d", step)
 		}
 	}

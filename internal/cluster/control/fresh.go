@@ -71,7 +71,8 @@ func (l *Leader) addPart(ctx context.Context, c *meta.Command) (meta.Result, err
 	}
 	defer l.placing.Release(1)
 	var answer *meta.Result
-	if l.inspect(func(m *meta.Machine) { answer = m.AnswerToPart(c.AddPart) }); answer != nil {
+	l.inspect(func(m *meta.Machine) { answer = m.AnswerToPart(c.AddPart) })
+	if answer != nil {
 		return *answer, nil
 	}
 	d := &c.AddPart.Range

@@ -23,7 +23,8 @@ func (l *Leader) admitGrowth(ctx context.Context, bytes int64) (grown func(), re
 	}
 	ctx, cancel := context.WithTimeout(ctx, growthWait)
 	defer cancel()
-	if bytes = min(bytes, unfetchedBytes); l.unfetched.Acquire(ctx, bytes) != nil {
+	bytes = min(bytes, unfetchedBytes)
+	if l.unfetched.Acquire(ctx, bytes) != nil {
 		return nil, base.Errorf(base.Busy, "the nodes are still fetching the last large definitions")
 	}
 	return func() {

@@ -202,7 +202,8 @@ func (l *Leader) propose(ctx context.Context, c *meta.Command) (meta.Result, err
 		pending := l.defining.Add(bytes)
 		defer l.defining.Add(-bytes)
 		var refusal *meta.Result
-		if l.inspect(func(m *meta.Machine) { refusal = m.RoomFor(c, int(pending)) }); refusal != nil {
+		l.inspect(func(m *meta.Machine) { refusal = m.RoomFor(c, int(pending)) })
+		if refusal != nil {
 			return *refusal, nil
 		}
 		grown, busy := l.admitGrowth(ctx, bytes)

@@ -66,7 +66,8 @@ func (c *Client) joinLookup(id meta.ExportID, purpose meta.Purpose) (_ *exportQu
 		}
 	}
 	l := q.unsent[len(q.unsent)-1]
-	if place = slices.Index(l.ids, id); place < 0 {
+	place = slices.Index(l.ids, id)
+	if place < 0 {
 		place, l.ids = len(l.ids), append(l.ids, id)
 	}
 	if purpose == meta.ToUse && !slices.Contains(l.used, id) {

@@ -36,7 +36,8 @@ func TestLookupsShareQuestionsButNeverOneThatHasLeft(t *testing.T) {
 		})
 	}
 	_, _, err := c.LookupExport(t.Context(), "missing", meta.ToUse)
-	if group.Wait(); questions.Load() > callers*each/2 {
+	group.Wait()
+	if questions.Load() > callers*each/2 {
 		t.Errorf("%d lookups took %d questions", callers*each, questions.Load())
 	}
 	must.Equal(t, "the code for a missing export", base.CodeOf(err), base.ExportNotFound)

@@ -144,7 +144,8 @@ func (l *Leader) callRollToSpare(ctx context.Context, node base.NodeID, by proof
 // objectToSweep says why the data that was set aside for a node must not be deleted, if it must not.
 func (l *Leader) objectToSweep(ctx context.Context, node base.NodeID) *base.Error {
 	missed := false
-	if l.inspect(func(m *meta.Machine) { missed = m.Catalog.RecoveredWithout(node) }); missed {
+	l.inspect(func(m *meta.Machine) { missed = m.Catalog.RecoveredWithout(node) })
+	if missed {
 		return base.Errorf(base.InUse, "a range was recovered without node %d, whose data may have writes that the cluster lacks: move its folder elsewhere, and read it with 'tidemark ranges rescue'", node)
 	}
 	return l.objectToLoss(node, l.callRollToSpare(ctx, node, byHeartbeats), byHeartbeats)

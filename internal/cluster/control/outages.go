@@ -23,7 +23,8 @@ func (l *Leader) liveness(members []meta.Node) placement.Liveness {
 	live := placement.Liveness{Up: map[base.NodeID]bool{}, Unconfirmed: map[base.NodeID]map[base.RangeID]bool{}, WentBack: map[base.NodeID]bool{}}
 	live.Stateless = map[base.NodeID][]base.RangeID{}
 	for _, n := range members {
-		if live.Up[n.ID] = l.up(n); l.nodes[n.ID] != nil {
+		live.Up[n.ID] = l.up(n)
+		if l.nodes[n.ID] != nil {
 			live.Unconfirmed[n.ID], live.WentBack[n.ID] = l.nodes[n.ID].unconfirmed, l.nodes[n.ID].load.WentBack
 			live.Stateless[n.ID] = l.nodes[n.ID].load.Stateless
 		}
@@ -101,7 +102,8 @@ func summarize(out []base.Descriptor, live placement.Liveness, tables []TableNam
 	for _, d := range out {
 		name := ""
 		if d.ID != base.MetaRange {
-			if name = names[d.Span.Start.Table()]; name == "" {
+			name = names[d.Span.Start.Table()]
+			if name == "" {
 				continue
 			}
 		}

@@ -52,7 +52,8 @@ func cutIntoParts(encoded []byte) (parts []part) {
 func firstCut(encoded []byte) (cut int) {
 	hash, lowest := uint64(0), ^uint64(0)
 	for i, b := range encoded[:min(len(encoded), mostPartBytes)] {
-		switch hash = hash<<1 + gear[b]; {
+		hash = hash<<1 + gear[b]
+		switch {
 		case i+1 < leastPartBytes:
 		case hash>>(64-cutBits) == 0:
 			return i + 1
@@ -74,7 +75,8 @@ func outline(parts []part, has []PartID) *Outline {
 	}
 	o, room := new(Outline), meta.PageBytes
 	for _, p := range parts {
-		if o.Parts = append(o.Parts, p.id); !had[p.id] && room > 0 {
+		o.Parts = append(o.Parts, p.id)
+		if !had[p.id] && room > 0 {
 			o.Texts, had[p.id], room = append(o.Texts, p.text), true, room-len(p.text)
 		}
 	}
@@ -118,14 +120,16 @@ func (a *Assembly) assemble(b *Briefing) (incomplete bool, _ error) {
 	}
 	next, texts := Assembly{texts: map[PartID][]byte{}}, make([][]byte, len(b.Outline.Parts))
 	for i, id := range b.Outline.Parts {
-		if texts[i] = a.texts[id]; texts[i] == nil {
+		texts[i] = a.texts[id]
+		if texts[i] == nil {
 			texts[i] = arrived[id]
 		}
 		if texts[i] != nil && next.texts[id] == nil {
 			next.texts[id], next.ids = texts[i], append(next.ids, id)
 		}
 	}
-	if *a = next; slices.ContainsFunc(texts, func(text []byte) bool { return text == nil }) {
+	*a = next
+	if slices.ContainsFunc(texts, func(text []byte) bool { return text == nil }) {
 		b.Progress = nil // it follows a catalog that the node does not have
 		return true, nil
 	}

@@ -54,7 +54,8 @@ func newDeadline(period time.Duration, expire func(), extend func() bool) *deadl
 		if extended {
 			d.timer.Reset(period)
 		}
-		if d.mu.Unlock(); !extended && d.stop() {
+		d.mu.Unlock()
+		if !extended && d.stop() {
 			expire()
 		}
 	})

@@ -79,9 +79,11 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 		var partner *meta.Key
 		var units int
 		l.inspect(func(m *meta.Machine) {
-			if w.tables, answer = m.Vet(c); answer == nil {
+			w.tables, answer = m.Vet(c)
+			if answer == nil {
 				partner, units = partnerOf(m, c), m.RecordUnits(c)
-				if a = applicationOf(m, c, others); a.fresh {
+				a = applicationOf(m, c, others)
+				if a.fresh {
 					answer = cmp.Or(m.Catalog.RoomForPin(), memoryForPin(m, w.tables, l.MemoryLimit))
 				}
 			}
@@ -145,7 +147,8 @@ func (l *Leader) awaitPin(ctx context.Context, w *pinRequest) (meta.Result, erro
 			// Meanwhile another duplicate of the request may have been granted, or its tables replaced.
 			tables := w.tables
 			var answer *meta.Result
-			if l.inspect(func(m *meta.Machine) { tables, answer = m.Vet(w.claim) }); answer != nil {
+			l.inspect(func(m *meta.Machine) { tables, answer = m.Vet(w.claim) })
+			if answer != nil {
 				return *answer, nil
 			}
 			if slices.Equal(tables, w.tables) && (result.Err.Code != base.Unavailable || l.outageIn(w.tables) == nil) {

@@ -100,7 +100,8 @@ func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []place
 		planned := placement.Range{Descriptor: r.Descriptor, Leader: r.Leader, Want: s.want(r), Load: report.load, Moving: report.moving}
 		planned.NewLeader = now.Sub(report.handedAt) < restAfterHandover
 		planned.Demoting, planned.DemotionFailed = report.demoting, now.Before(report.demoteAt)
-		if busy = busy || planned.Moving != nil || planned.Demoting; planned.Moving == nil && now.Before(report.restAt) {
+		busy = busy || planned.Moving != nil || planned.Demoting
+		if planned.Moving == nil && now.Before(report.restAt) {
 			planned.Moving = &placement.Move{}
 		}
 		if report.leader != 0 && now.Sub(report.heard) < downAfter {
@@ -145,7 +146,8 @@ func (l *Leader) place() {
 	l.noteCrashes()
 	l.mu.Lock()
 	news := l.news
-	if l.news = nil; len(news) > 0 {
+	l.news = nil
+	if len(news) > 0 {
 		l.calm = 0
 	}
 	l.calm++
@@ -174,7 +176,8 @@ func (l *Leader) place() {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.sets = sets; busy || len(moves) > 0 {
+	l.sets = sets
+	if busy || len(moves) > 0 {
 		l.calm = 0
 	}
 	for _, move := range moves {
@@ -215,7 +218,8 @@ func (l *Leader) carryOut(move placement.Move, report *rangeReport) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if move.Demote != 0 {
-		if report.demoting = false; err != nil {
+		report.demoting = false
+		if err != nil {
 			report.demoteAt = time.Now().Add(restAfterDemotion)
 		}
 		return

@@ -32,7 +32,8 @@ func TestAPurgeWaitsForTheSurvivorOfAPair(t *testing.T) {
 	if mayServeAgain(d, survivor) {
 		t.Error("it waits for one voter of three")
 	}
-	if d.Replicas[2].Learner = true; !mayServeAgain(d, survivor) {
+	d.Replicas[2].Learner = true
+	if !mayServeAgain(d, survivor) {
 		t.Error("it does not wait for one voter of two, which has every decision")
 	}
 }

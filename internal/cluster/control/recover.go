@@ -53,7 +53,8 @@ func (l *Leader) tableSituation(table base.TableID) recovery.Situation {
 	s, members := recovery.Situation{Nodes: map[base.NodeID]recovery.Node{}}, l.members()
 	l.inspect(func(m *meta.Machine) {
 		for _, r := range m.Ranges.Overlapping(base.TableSpan(table)) {
-			if s.Ranges = append(s.Ranges, r.Descriptor); len(r.Starts) > 0 {
+			s.Ranges = append(s.Ranges, r.Descriptor)
+			if len(r.Starts) > 0 {
 				s.Terms = append(s.Terms, meta.RangeTerms{Range: r.Descriptor.ID, Starts: r.Starts})
 			}
 		}
@@ -219,7 +220,8 @@ func (l *Leader) recover(ctx context.Context, req *Recover) (*recovery.Report, m
 	var version base.Version
 	l.inspect(func(m *meta.Machine) { version = m.Catalog.ClusterVersion })
 	for i := range plan {
-		if plan[i].Range.ID, plan[i].Plan = NewRangeID(), name; version < meta.RollsSince {
+		plan[i].Range.ID, plan[i].Plan = NewRangeID(), name
+		if version < meta.RollsSince {
 			plan[i].Roll = nil
 		}
 		if err := l.fileAccount(plan[i].Range, planned.accounts[i]); err != nil {

@@ -57,7 +57,8 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Result, err = l.logVerdicts(ctx, req)
 	case req.Revocations:
 	case req.Heartbeat != nil:
-		if resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat); resp.Result.Err == nil && !resp.Briefing.Stranger {
+		resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat)
+		if resp.Result.Err == nil && !resp.Briefing.Stranger {
 			err = l.logHeartbeat(ctx, req.Heartbeat)
 		}
 	case l.now() == 0:

@@ -126,10 +126,12 @@ func (l *Leader) reviewRevocations() {
 		if earlier[r.Table] == nil { // or else it waits for those nodes too
 			earlier[r.Table] = awaitedBy(concerned[r.Table], l.hearers(withStrangers(members, concerned[r.Table]), r.Version))
 		}
-		if awaited[r.Version] = earlier[r.Table]; awaited[r.Version] != nil {
+		awaited[r.Version] = earlier[r.Table]
+		if awaited[r.Version] != nil {
 			continue
 		}
-		if awaited[r.Version] = l.awaitedMetaVoters(members, r.Version); awaited[r.Version] == nil {
+		awaited[r.Version] = l.awaitedMetaVoters(members, r.Version)
+		if awaited[r.Version] == nil {
 			complete = append(complete, r.Version)
 		}
 	}

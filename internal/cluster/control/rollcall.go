@@ -129,7 +129,8 @@ func UsageWithoutMeta(members []meta.Node, reports map[base.NodeID]*Report) meta
 	for _, n := range members {
 		node := describeMember(n, live.Up[n.ID])
 		node.Oracle = n.ID == led[base.MetaRange] && live.Serves(newest[base.MetaRange])
-		if node.Replicas, node.Leaders = replicas[n.ID], leaders[n.ID]; reports[n.ID] != nil {
+		node.Replicas, node.Leaders = replicas[n.ID], leaders[n.ID]
+		if reports[n.ID] != nil {
 			node.Load = reports[n.ID].Load
 		}
 		u.Nodes = append(u.Nodes, node)

@@ -185,10 +185,12 @@ func snapshotAt(s *meta.Schedule, at, now time.Time, c meta.Claim) (string, *bas
 
 // latestSnapshot returns the name of the snapshot for a schedule's latest time, if that is live.
 func (l *Leader) latestSnapshot(s *meta.Schedule, next, now time.Time, c meta.Claim) (name string, refusal *base.Error) {
-	if name = s.Name; s.HasFired() {
+	name = s.Name
+	if s.HasFired() {
 		name = s.SnapshotName(s.Last)
 	}
-	if l.inspect(func(m *meta.Machine) { refusal = m.WhyNoSnapshot(name) }); refusal != nil {
+	l.inspect(func(m *meta.Machine) { refusal = m.WhyNoSnapshot(name) })
+	if refusal != nil {
 		return "", dueAt(refusal, s, next, now, c)
 	}
 	return name, nil
@@ -218,7 +220,8 @@ func isAwaited(s *meta.Schedule, due, now time.Time) bool {
 // date sets a time to the present, by the wall clocks. A new schedule runs from then.
 func (l *Leader) date(now *time.Time) *base.Error {
 	var known bool
-	if *now, known = l.wallClock(); !known {
+	*now, known = l.wallClock()
+	if !known {
 		return base.Errorf(base.Unavailable, "too few nodes have told the meta leader the time")
 	}
 	return nil

@@ -39,7 +39,8 @@ func (f *follower) catchUp(r *leaderRig) (briefings int) {
 			r.t.Fatalf("a briefing has %d bytes", len(sent))
 		}
 		b := must.Get(decodeResponse(sent, nil)).Briefing
-		if incomplete = must.Get(f.Complete(b)); b.Catalog != nil {
+		incomplete = must.Get(f.Complete(b))
+		if b.Catalog != nil {
 			f.view = meta.NewView(*b.Catalog)
 		}
 		if b.Progress != nil {

@@ -37,7 +37,8 @@ func TestAVerdictIsAwaitedForAsLongAsItsLeaderAnswersOtherRequests(t *testing.T)
 	var failures error
 	for range 5 { // a busy machine may hold the heartbeats up
 		_, _, err := c.AskVerdict(ctx, meta.VerdictRequest{})
-		if failures = errors.Join(failures, err); err == nil {
+		failures = errors.Join(failures, err)
+		if err == nil {
 			return
 		}
 	}

@@ -35,7 +35,8 @@ type speed struct {
 }
 
 func (s *speed) note(node base.NodeID, a meta.Activity) {
-	if s.sent += a.SentBytes; s.stalled == nil {
+	s.sent += a.SentBytes
+	if s.stalled == nil {
 		s.stalled = map[base.NodeID]time.Duration{}
 	}
 	s.stalled[node] += a.Stalled
@@ -57,7 +58,8 @@ func (s *speed) sample(now, active time.Time) {
 		}
 	}
 	s.rate = int64(float64(s.sent-s.beganWith) / since.Seconds())
-	if s.rates = base.KeepLast(s.rates, int(time.Minute/sampleEvery), s.rate); slices.Max(s.rates) == 0 {
+	s.rates = base.KeepLast(s.rates, int(time.Minute/sampleEvery), s.rate)
+	if slices.Max(s.rates) == 0 {
 		s.rates = nil
 	}
 	switch {
@@ -87,7 +89,8 @@ func (l *Leader) carryOn(counts []meta.Sent) {
 		r := lookup(l.exports, count.ID)
 		r.speed.sent, r.speed.beganWith, r.via = count.Bytes, count.Bytes, slices.Clone(count.Via)
 		r.forgiven, r.loggedForgiven = count.Forgiven, count.Forgiven > 0
-		if r.loggedIdle = count.Idle; count.Idle > 0 || r.loggedForgiven {
+		r.loggedIdle = count.Idle
+		if count.Idle > 0 || r.loggedForgiven {
 			r.lived = l.presence.now()
 			r.active = r.lived.Add(-count.Idle)
 		}
@@ -106,7 +109,8 @@ func (l *Leader) countsToLog(active []meta.Export, logged []meta.Sent, version b
 				count.Idle, count.Forgiven = r.idleToLog(&e, l.presence.now()), r.forgivenToLog(l.presence.now())
 			}
 			r.loggedForgiven = r.loggedForgiven || count.Forgiven > 0
-			if r.loggedIdle = max(r.loggedIdle, count.Idle); count.Bytes > 0 || count.Via != nil || r.loggedIdle > 0 || r.loggedForgiven {
+			r.loggedIdle = max(r.loggedIdle, count.Idle)
+			if count.Bytes > 0 || count.Via != nil || r.loggedIdle > 0 || r.loggedForgiven {
 				counts = append(counts, count)
 			}
 		}

@@ -60,7 +60,8 @@ func (p *progress) note(commands []ranges.Command, replies []txn.Reply) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, c := range commands {
-		if p.undone[c.Key] = true; replies != nil && replies[i].Err == nil && replies[i].Status == ranges.OK {
+		p.undone[c.Key] = true
+		if replies != nil && replies[i].Err == nil && replies[i].Status == ranges.OK {
 			p.moved = time.Now()
 			delete(p.undone, c.Key)
 		}
@@ -146,7 +147,8 @@ func (p *pinner) noteAnswered(a *attempt, answered bool) {
 		p.needed = map[base.TableID]time.Duration{}
 	}
 	for _, table := range a.tables {
-		if delete(p.needed, table); answered {
+		delete(p.needed, table)
+		if answered {
 			p.needed[table] = a.needed
 		}
 	}

@@ -199,7 +199,8 @@ func TestASlowTableIsPinnedBesideOneThatIsAlwaysWanted(t *testing.T) {
 				r.Cluster = slowRanges{r.tables, func(ctx context.Context, command ranges.Command) error {
 					table, takes := command.Key.Table(), c.seal
 					if ts := uint64(command.Arm); ts != 0 {
-						if takes = c.arm; lastArmed[table].Swap(ts) > ts {
+						takes = c.arm
+						if lastArmed[table].Swap(ts) > ts {
 							t.Errorf("table %d was armed out of order, which a range would refuse", table)
 						}
 					}

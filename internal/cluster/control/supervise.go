@@ -54,7 +54,8 @@ func (r *exportReport) notePrepared(node base.NodeID, prepared int) {
 }
 
 func (r *exportReport) usedAt(node base.NodeID, now time.Time) {
-	if r.active, r.forgiven = now, 0; !slices.Contains(r.via, node) {
+	r.active, r.forgiven = now, 0
+	if !slices.Contains(r.via, node) {
 		r.via = append(r.via, node)
 	}
 }
@@ -197,7 +198,8 @@ func (l *Leader) heldBytes() map[meta.ExportID]holding {
 		})
 		for _, h := range n.survey.Held {
 			sum := held[h.Export]
-			if sum.reported += h.Bytes; !outdated {
+			sum.reported += h.Bytes
+			if !outdated {
 				sum.certain += h.Bytes
 			}
 			held[h.Export] = sum

@@ -70,7 +70,8 @@ func (l *Leader) account(r meta.Recovery, replicas []recovery.Replica, through b
 		l.inspect(func(m *meta.Machine) {
 			commits, next := m.ReadTrail(bounds, page)
 			record.Commits = append(record.Commits, slices.DeleteFunc(commits, func(c meta.Traced) bool { return c.TS > through })...)
-			if page, more = next, next != 0; !more {
+			page, more = next, next != 0
+			if !more {
 				record.Lacks = m.TrailLacks(bounds)
 			}
 		})

@@ -81,7 +81,8 @@ func (l *Leader) startTrials(node base.NodeID, wanted map[trial]base.Descriptor)
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if t.running = false; err != nil {
+		t.running = false
+		if err != nil {
 			t.restAt[node] = time.Now().Add(restAfterTrial)
 		}
 	}()

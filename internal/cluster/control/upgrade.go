@@ -48,11 +48,13 @@ func versionToFinish(current base.Version, members []release) (base.Version, *ba
 func (l *Leader) finishUpgrade(ctx context.Context, c meta.Command) (meta.Result, error) {
 	var repeat *meta.Result
 	var current base.Version
-	if l.inspect(func(m *meta.Machine) { repeat, current = m.Screen(&c), m.Catalog.ClusterVersion }); repeat != nil {
+	l.inspect(func(m *meta.Machine) { repeat, current = m.Screen(&c), m.Catalog.ClusterVersion })
+	if repeat != nil {
 		return *repeat, nil
 	}
 	var refusal meta.Result
-	if c.RaiseVersion, refusal.Err = versionToFinish(current, l.releases(ctx)); refusal.Err != nil {
+	c.RaiseVersion, refusal.Err = versionToFinish(current, l.releases(ctx))
+	if refusal.Err != nil {
 		return l.recorded(ctx, c.Origin, refusal)
 	}
 	return l.command(ctx, &c)

@@ -70,7 +70,8 @@ func (rules upgradeRules) successors(from upgradeState) (next []upgradeState) {
 				to.told[j], to.news[j] = true, true
 			})
 			step(n.version[j], func(s *upgradeState) {
-				if s.nodes[i].version[j] = false; !s.nodes[i].take() {
+				s.nodes[i].version[j] = false
+				if !s.nodes[i].take() {
 					s.nodes[i].hangUp(j)
 				}
 			})

@@ -52,7 +52,8 @@ func (l *Leader) usage() *meta.Usage {
 			continue // its address belongs to its successor
 		}
 		node := l.describe(n)
-		if node.Yield = n.Yield(); n.IsCordoned() {
+		node.Yield = n.Yield()
+		if n.IsCordoned() {
 			node.CordonLeft = max(n.CordonedUntil.Sub(u.Now), 0)
 		}
 		node.Replicas, node.Leaders = replicas[n.ID], leaders[n.ID]

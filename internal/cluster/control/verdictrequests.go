@@ -118,7 +118,8 @@ func (c *Client) flushNow(b *batcher) {
 	shared := b.next
 	b.next, b.underWay, b.lastSent = nil, b.underWay+1, time.Now()
 	c.sendBatch(&shared.Request, func(resp Response, err error) {
-		if shared.resp, shared.err = resp, err; err == nil {
+		shared.resp, shared.err = resp, err
+		if err == nil {
 			c.noteBatch(&shared.Request, &shared.resp)
 		}
 		close(shared.done)

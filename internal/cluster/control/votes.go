@@ -63,7 +63,8 @@ func (l *Leader) spentExpulsions() []meta.Command {
 	}
 	l.mu.Unlock()
 	var spent []base.Expulsion
-	if l.inspect(func(m *meta.Machine) { spent = m.SpentExpulsions(deleted) }); len(spent) == 0 {
+	l.inspect(func(m *meta.Machine) { spent = m.SpentExpulsions(deleted) })
+	if len(spent) == 0 {
 		return nil
 	}
 	return []meta.Command{{ForgetExpulsions: spent}}

@@ -43,7 +43,8 @@ func (l *Leader) dateClaim(c *meta.Claim) {
 	defer l.mu.Unlock()
 	readings := l.clocksOf(ids).Readings
 	if now, agreed := agreedTime(readings, timekeepers(members)); agreed {
-		if c.WallTime, c.Leeway = now, readings[len(readings)/2].Sub(now); c.Leeway <= meta.Agreement {
+		c.WallTime, c.Leeway = now, readings[len(readings)/2].Sub(now)
+		if c.Leeway <= meta.Agreement {
 			c.Leeway = 0
 		}
 	}

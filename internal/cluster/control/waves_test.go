@@ -66,7 +66,8 @@ func (c *busyNodes) Send(ctx context.Context, patience time.Duration, commands .
 	left := max(time.Until(c.busyUntil), 0) + time.Duration(len(commands))*each
 	c.busyUntil = time.Now().Add(left)
 	c.mu.Unlock()
-	if time.Sleep(min(left, patience)); left > patience {
+	time.Sleep(min(left, patience))
+	if left > patience {
 		return slices.Repeat([]txn.Reply{{Err: context.DeadlineExceeded}}, len(commands))
 	}
 	return c.willingRanges.Send(ctx, patience, commands...)

@@ -46,7 +46,8 @@ func (p probations) review(now time.Time, members []meta.Node, loads map[base.No
 	for _, n := range members {
 		switch over := excess(n.ID, loads); {
 		case !n.Slow:
-			if delete(p, n.ID); over > worst {
+			delete(p, n.ID)
+			if over > worst {
 				slowest, worst = &meta.Slowness{Node: n.ID, Slow: true}, over
 			}
 			continue

@@ -19,7 +19,8 @@ func changesOfSlowness(stallMillis func(n meta.Node, second int) int) (changes [
 		}
 		if change := p.review(time.Unix(int64(second), 0), members, loads); change != nil {
 			n := &members[change.Node-1]
-			if n.Slow, changes = change.Slow, append(changes, second); n.Slow {
+			n.Slow, changes = change.Slow, append(changes, second)
+			if n.Slow {
 				n.Slowdowns++
 			}
 		}

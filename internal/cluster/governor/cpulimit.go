@@ -60,20 +60,24 @@ func (c *cpuLimit) forLocalPartners() float64 {
 }
 
 func (c *cpuLimit) note(o observation) {
-	if c.used += o.used / cpuPeriods; !o.idleKnown {
+	c.used += o.used / cpuPeriods
+	if !o.idleKnown {
 		return
 	}
 	used := c.used
 	c.used = 0
-	if c.rested++; used > 2*minPace {
+	c.rested++
+	if used > 2*minPace {
 		c.rested = 0
 	}
 	before, first := base.Quantile(c.usual, 0.5), len(c.usual) == 0
-	if c.above++; o.idle <= 1.1*before+0.25 {
+	c.above++
+	if o.idle <= 1.1*before+0.25 {
 		c.above = 0
 	}
 	paused := c.held == relearnAfter+freshReadings
-	if c.recent = base.KeepLast(c.recent, freshReadings, o.idle); paused || c.above == freshReadings {
+	c.recent = base.KeepLast(c.recent, freshReadings, o.idle)
+	if paused || c.above == freshReadings {
 		c.usual, c.above, c.held = append(c.usual[:0], c.recent...), 0, 0
 	} else if c.rested > 1 || first {
 		c.usual = base.KeepLast(c.usual, usualReadings, o.idle)
@@ -93,7 +97,8 @@ func (c *cpuLimit) note(o observation) {
 	}
 	c.limit = min(max(c.limit, minCPULimit), allowed)
 
-	if c.held++; c.held <= relearnAfter && c.limit > max(heldShare*allowed, minCPULimit) {
+	c.held++
+	if c.held <= relearnAfter && c.limit > max(heldShare*allowed, minCPULimit) {
 		c.held = 0
 	}
 	if c.held == relearnAfter {

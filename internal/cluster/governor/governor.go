@@ -169,7 +169,8 @@ func (g *Governor) Observe(signal Signal, latency time.Duration) {
 	s := &g.samples[signal]
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.seen++; len(s.kept) < maxSamples {
+	s.seen++
+	if len(s.kept) < maxSamples {
 		s.kept = append(s.kept, latency)
 	} else if i := rand.IntN(s.seen); i < maxSamples {
 		s.kept[i] = latency
@@ -228,7 +229,8 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 			before := diskReads
 			diskReads = g.machine.DiskReads()
 			o.stored, o.readsDisk = float64(g.disk.account())/float64(now.Sub(last)), diskReads-before > lightReadBytes
-			if o.narrow(g.Shared()); givingWay == o.ownCores {
+			o.narrow(g.Shared())
+			if givingWay == o.ownCores {
 				givingWay = !o.ownCores
 				g.machine.GiveWay(givingWay)
 			}
@@ -254,7 +256,8 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		g.repairIn.SetLimit(limit)
 		g.standIn.SetLimit(standIns.note(linkQueues || o.refusing))
 		g.limited.Store(o.live)
-		if g.writeBytes.Store(MaxWrite); pace != unlimited {
+		g.writeBytes.Store(MaxWrite)
+		if pace != unlimited {
 			g.writeBytes.Store(int64(math.Min(max(min(steering.io.limit, steering.link.limit)*float64(writeTime/SendCost), minWrite), MaxWrite)))
 		}
 		if report, ready := reporter.add(taken, o.used); ready {

@@ -61,10 +61,12 @@ type alarms struct {
 }
 
 func (a *alarms) note(slow bool) {
-	if a.inARow++; !slow {
+	a.inARow++
+	if !slow {
 		a.inARow = 0
 	}
-	if a.left = max(a.left-1, 0); a.inARow >= queuePeriods {
+	a.left = max(a.left-1, 0)
+	if a.inARow >= queuePeriods {
 		a.left = usualPeriods
 	}
 }
@@ -86,7 +88,8 @@ func (l *ioLimit) starves(used float64) bool { return l.limit <= 2*minPace && us
 // note takes a period. coresFull says that the machine has next to no idle time even without background work.
 func (l *ioLimit) note(o observation, coresFull bool) {
 	l.used += (o.used - l.used) / 3
-	if l.refusals++; !o.refusing {
+	l.refusals++
+	if !o.refusing {
 		l.refusals = 0
 	}
 	slow := l.knowsUsual() && l.showsQueue(o)
@@ -103,7 +106,8 @@ func (l *ioLimit) note(o observation, coresFull bool) {
 	case l.queued < 0:
 		l.queued++
 	case harm && o.used > 0:
-		if l.queued++; l.queued >= queuePeriods {
+		l.queued++
+		if l.queued >= queuePeriods {
 			l.lower()
 			l.atDisk = l.slowed(Sync, o)
 		}
@@ -149,7 +153,8 @@ func (l *ioLimit) lower() {
 		// A link or a disk fills at the same pace each time, whereas the host can stall at any pace.
 		// So a queue at a lower pace than fullAt is believed only when it recurs.
 		recurs := pace > samePace*l.doubted && samePace*pace < l.doubted
-		if l.doubted = pace; recurs || pace > samePace*l.fullAt {
+		l.doubted = pace
+		if recurs || pace > samePace*l.fullAt {
 			l.fullAt, l.doubted = pace, 0
 		}
 	}

@@ -15,7 +15,8 @@ func slowdown(onExportNode bool) float64 {
 	for i := range int(3 * time.Minute / period) {
 		work := 0.0
 		if i >= int(time.Minute/period) {
-			if work = wanted; pace != unlimited {
+			work = wanted
+			if pace != unlimited {
 				work = min(work, pace)
 			}
 		}

@@ -42,7 +42,8 @@ func (g *Governor) Shared() Sharing { return Sharing(g.shared.Load()) }
 // narrow leaves in a dedicated node's observation what bears on its neighbours.
 func (o *observation) narrow(shared Sharing) {
 	o.dedicated = true
-	if o.live, o.ownCores = shared != 0, shared&SharesCores == 0; o.ownCores {
+	o.live, o.ownCores = shared != 0, shared&SharesCores == 0
+	if o.ownCores {
 		o.latency[Read], o.latency[Peer] = 0, 0
 	}
 	if shared&SharesDisk == 0 {

@@ -37,7 +37,8 @@ func TestADedicatedNodeMakesWayOnlyForWhatItShares(t *testing.T) {
 	must.Equal(t, "sharing nothing", []float64{quiet, slow}, []float64{unlimited, unlimited})
 	quiet, slow = paces(SharesCores)
 	must.Equal(t, "sharing cores", []float64{quiet, slow}, []float64{minCPULimit, minCPULimit})
-	if quiet, slow = paces(SharesDisk); quiet != unlimited || slow <= 0 || slow >= 1 {
+	quiet, slow = paces(SharesDisk)
+	if quiet != unlimited || slow <= 0 || slow >= 1 {
 		t.Errorf("sharing a disk, the pace is %v, and %v once that is slow", quiet, slow)
 	}
 }

@@ -67,7 +67,8 @@ func serve(ctx context.Context, share float64, crowds []crowd) []time.Duration {
 		for range c.goroutines {
 			working.Go(func() {
 				for time.Sleep(c.from); q.wait(ctx, c.consumer, c.slice) == nil; {
-					if mu.Lock(); time.Since(began) >= time.Second {
+					mu.Lock()
+					if time.Since(began) >= time.Second {
 						got[i] += c.slice
 					}
 					mu.Unlock()

@@ -65,7 +65,8 @@ type repairLimit struct {
 }
 
 func (l *repairLimit) note(harm bool) rate.Limit {
-	if l.queued++; !harm {
+	l.queued++
+	if !harm {
 		l.queued, l.rate = 0, min(l.rate*(1+(quickGrowth-1)*period.Seconds()), repairRate)
 	} else if l.queued%drainPeriods == 0 {
 		l.rate = max(backOff*l.rate, leastRepairRate)

@@ -62,7 +62,8 @@ func TestRowsInPlaceOfAnObserversGoAtTheRateOfARepair(t *testing.T) {
 func TestRowsInPlaceOfAnObserversGiveWayWhileWritesAreRefused(t *testing.T) {
 	g := Start(t.Context(), Config{})
 	for began := time.Now(); g.standIn.Limit() > leastRepairRate; time.Sleep(period / 10) {
-		if g.Refused(); time.Since(began) > time.Minute {
+		g.Refused()
+		if time.Since(began) > time.Minute {
 			t.Fatalf("they still go at %v bytes a second", g.standIn.Limit())
 		}
 	}

@@ -37,10 +37,12 @@ func (r *reporter) add(taken [signals][]time.Duration, used float64) (report Rep
 	r.wakes, r.reads = append(r.wakes, taken[Wake]...), append(r.reads, taken[Read]...)
 	r.syncs = append(r.syncs, taken[Sync]...)
 	r.used += used / reportPeriods
-	if r.periods++; r.periods < reportPeriods {
+	r.periods++
+	if r.periods < reportPeriods {
 		return report, false
 	}
-	if report.Used = r.used; len(r.reads) > 0 {
+	report.Used = r.used
+	if len(r.reads) > 0 {
 		report.ReadP99 = base.Quantile(r.wakes, 0.99) + base.Quantile(r.reads, 0.99)
 		if r.used < minPace/2 {
 			r.baselines = base.KeepLast(r.baselines, baselineReports, report.ReadP99)

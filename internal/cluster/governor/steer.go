@@ -86,7 +86,8 @@ func (s *steering) step(o observation) float64 {
 	s.io.note(all, s.cpu.full)
 	s.link.note(sending, s.cpu.full)
 	s.disk.note(storing, s.cpu.full)
-	if s.starved++; !s.io.starves(o.used) && !s.link.starves(o.sent) {
+	s.starved++
+	if !s.io.starves(o.used) && !s.link.starves(o.sent) {
 		s.starved = 0
 	}
 	if !s.io.knowsUsual() {

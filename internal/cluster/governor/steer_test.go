@@ -65,7 +65,8 @@ func (m *machine) run(d time.Duration) (used float64, longest time.Duration) {
 		if m.stalls > 0 && m.random.Float64() < m.stalls {
 			m.stalled = 3
 		}
-		if m.stalled--; m.stalled >= 0 {
+		m.stalled--
+		if m.stalled >= 0 {
 			o.latency[Peer] *= 20
 		}
 		m.pace, m.periods = m.step(o), m.periods+1
@@ -189,7 +190,8 @@ func TestAQueueAtTheLinkOrTheDiskIsAnsweredWithinASecond(t *testing.T) {
 		m := newMachine(4)
 		m.run(time.Minute)
 		m.room, m.queuesAt = m.pace/2, signal
-		if m.run(time.Second); m.pace > m.room {
+		m.run(time.Second)
+		if m.pace > m.room {
 			t.Errorf("with a queue in signal %d, the pace is %.3f, and there is room for %.3f", signal, m.pace, m.room)
 		}
 	}
@@ -265,7 +267,8 @@ func TestWorkAllButStopsWhileWritesAreRefused(t *testing.T) {
 func TestALimitThatIsNotUsedDoesNotGrow(t *testing.T) {
 	m := newMachine(24)
 	m.wanted = 0.1
-	if m.run(5 * time.Minute); m.pace > 2*m.wanted {
+	m.run(5 * time.Minute)
+	if m.pace > 2*m.wanted {
 		t.Errorf("the pace is %.3f", m.pace)
 	}
 }

@@ -41,7 +41,8 @@ func (c hearingCase) hear() Hearing {
 		if c.foreign { // a clone, which has the same tokens
 			p.Lineage.Name = 7
 		}
-		if answers[m.Addr] = p; c.lostMarks {
+		answers[m.Addr] = p
+		if c.lostMarks {
 			continue
 		}
 		store.Names[m.ID], store.MarksByRun[m.ID] = Name(0, m.Token), []uint64{waivedGaps[0][0]}

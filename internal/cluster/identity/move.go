@@ -102,7 +102,8 @@ func (r round) followMove() *Decision {
 // The node keeps its lineage, since the runs that it knows are the original's, and only its empty successor joins.
 func (r round) yieldToClone(clone group) *Decision {
 	v := wait("the cluster that --join names was copied from older folders than this node has seen, %s", leftBehind)
-	if v.Refuted = r.refute(clone); len(v.Refuted) == 0 {
+	v.Refuted = r.refute(clone)
+	if len(v.Refuted) == 0 {
 		if serving := clone.where(isServing).where(isStorage); len(serving) > 0 {
 			v.Successor = serving[0].at
 		}

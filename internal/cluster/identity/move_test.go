@@ -92,13 +92,15 @@ func search(first world, hears func(asker, other int) bool, check func(before, a
 	for queue := []world{first}; len(queue) > 0; queue = queue[1:] {
 		w := queue[0]
 		visit := func(next world) {
-			if check(w, next); seen[next.key()] == nil {
+			check(w, next)
+			if seen[next.key()] == nil {
 				seen[next.key()], queue = next, append(queue, next)
 			}
 		}
 		for i, d := range w {
 			toggled := slices.Clone(w)
-			if toggled[i].phase = stopped; d.phase == stopped {
+			toggled[i].phase = stopped
+			if d.phase == stopped {
 				toggled[i].phase = asking
 			}
 			visit(toggled)
@@ -109,7 +111,8 @@ func search(first world, hears func(asker, other int) bool, check func(before, a
 				}
 			}
 			for mask := audible; d.phase == asking; mask = (mask - 1) & audible {
-				if visit(w.ask(i, mask)); mask == 0 {
+				visit(w.ask(i, mask))
+				if mask == 0 {
 					break
 				}
 			}

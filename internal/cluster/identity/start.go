@@ -38,7 +38,8 @@ func (r round) decide(rules ...func() *Decision) Decision {
 		}
 	}
 	v.Survivors = Survivors(r.Self, r.answers)
-	if v.Dismisser, v.Served = r.dismisser(), r.kin.any(isServing); v.Refuted == nil {
+	v.Dismisser, v.Served = r.dismisser(), r.kin.any(isServing)
+	if v.Refuted == nil {
 		v.Refuted = r.refute(r.others.where(r.sharesLineage))
 	}
 	for _, p := range r.kin {

@@ -70,7 +70,8 @@ func (w partedWorld) hear(i, other int, flaw survivorFlaw) partedWorld {
 
 func (w partedWorld) successors(flaw survivorFlaw) (all []partedWorld, fault string) {
 	for i := range w.nodes {
-		if all = append(all, w.at(i, off), w.at(i, booting)); w.stages[i] >= inRun {
+		all = append(all, w.at(i, off), w.at(i, booting))
+		if w.stages[i] >= inRun {
 			all = append(all, w.at(i, inRun), w.at(i, inService))
 		}
 		for other := range w.nodes {
@@ -79,7 +80,8 @@ func (w partedWorld) successors(flaw survivorFlaw) (all []partedWorld, fault str
 			}
 			next := w.hear(i, other, flaw)
 			isMember := i >= w.givenUp || w.rolledBack && w.givenUp <= other && other < w.nodes-1
-			switch all = append(all, next); {
+			all = append(all, next)
+			switch {
 			case isMember && next.saved[i]:
 				fault = "a member is stopped"
 			case next.told[i] && next.stages[i] >= inRun:

@@ -206,7 +206,8 @@ func (r round) yieldToWaiver() (v *Decision) {
 		if w == nil || r.Serving {
 			continue
 		}
-		if v = wait("node %d was vouched for, though its disk had been rolled back, %s", w.Node, leftBehind); len(w.With) > 0 {
+		v = wait("node %d was vouched for, though its disk had been rolled back, %s", w.Node, leftBehind)
+		if len(w.With) > 0 {
 			v = wait("node %d and other storage nodes have been rolled back, %s", w.Node, leftBehind)
 		}
 		if p.Serving && p.isStorage() && w.Standing == Vouched {

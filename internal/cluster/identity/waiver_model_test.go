@@ -33,7 +33,8 @@ func (w waiverWorld) self(node int) Self {
 	for id := range base.NodeID(waiverNodes) {
 		s.Roster.Members = append(s.Roster.Members, meta.Node{ID: id + 1, Token: fmt.Sprint(id + 1)})
 	}
-	if s.Roster.Members[waiverNodes-1].Role = meta.ExportNode; node == waiverNodes {
+	s.Roster.Members[waiverNodes-1].Role = meta.ExportNode
+	if node == waiverNodes {
 		s.Role = meta.ExportNode
 	}
 	if hasOldHistory(node) {

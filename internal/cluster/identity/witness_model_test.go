@@ -121,7 +121,8 @@ func searchWitnesses(hear hearing) (states int, flaw string) {
 	for i := 0; i < len(worlds); i++ {
 		w := worlds[i]
 		if e := (encounter{w.disk, w.witness}); !judged[e] {
-			if judged[e], flaw = true, w.disk.flaw(w.witness); flaw != "" {
+			judged[e], flaw = true, w.disk.flaw(w.witness)
+			if flaw != "" {
 				for ; i > 0; i = arrivals[i].from {
 					flaw = arrivals[i].step + ", " + flaw
 				}

@@ -40,7 +40,8 @@ type Slowness struct {
 
 func (m *Machine) noteSlowness(s *Slowness) {
 	if n := find(m.Catalog.Nodes, func(n Node) bool { return n.ID == s.Node }); n != nil && n.Slow != s.Slow {
-		if n.Slow = s.Slow; s.Slow {
+		n.Slow = s.Slow
+		if s.Slow {
 			n.Slowdowns++
 		}
 		m.changed()

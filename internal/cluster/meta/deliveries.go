@@ -125,7 +125,8 @@ func (m *Machine) sweepDeliveries(before base.Time) {
 	}
 	for _, place := range m.places(deliverySpace, placeAt(m.Now.Add(-DeliveryLife)), sweptAtOnce) {
 		var d Delivery
-		if m.load(deliverySpace+place, &d); d.Until <= m.Now {
+		m.load(deliverySpace+place, &d)
+		if d.Until <= m.Now {
 			m.store.Delete(deliverySpace + place)
 			m.store.Delete(ownerIndex(d.Export.OwnerName) + place)
 		}
@@ -212,7 +213,8 @@ func (m *Machine) latestDeliveries(after string, most int) (page DeliveryPage) {
 			continue
 		}
 		page.Exports = append(page.Exports, m.lastRequest(&k)...)
-		if keys++; keys == keysAtOnce || len(page.Exports) >= most || sizeOf(page.Exports) >= PageBytes {
+		keys++
+		if keys == keysAtOnce || len(page.Exports) >= most || sizeOf(page.Exports) >= PageBytes {
 			page.Next = cursor
 			break
 		}

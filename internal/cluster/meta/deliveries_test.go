@@ -19,7 +19,8 @@ func TestDeliveriesArePagedAndKeptForTheirLifeAndNoLonger(t *testing.T) {
 			for _, e := range page.Exports {
 				ids += string(e.ID)
 			}
-			if q.After = page.Next; q.After == "" {
+			q.After = page.Next
+			if q.After == "" {
 				return ids
 			}
 		}

@@ -131,7 +131,8 @@ func (m *Machine) settleExpiries() {
 		left := deadline.Sub(m.Now)
 		if crossedGap {
 			byWalls, known := x.left(m.walls)
-			if left = min(left, byWalls); !known {
+			left = min(left, byWalls)
+			if !known {
 				return false
 			}
 		}

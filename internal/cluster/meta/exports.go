@@ -94,7 +94,8 @@ func (m *Machine) checkLimits(c Claim) *Result {
 	owner, all, own := m.key(c.Export.Owner), 0, 0
 	for _, e := range m.Catalog.Exports {
 		if e.Ended == "" {
-			if all++; e.Owner == owner.ID {
+			all++
+			if e.Owner == owner.ID {
 				own++
 			}
 		}
@@ -170,7 +171,8 @@ func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, nam
 		e.Since = Earlier{Snapshot: earlier.Name, TS: earlier.TS, Needs: e.Needs}
 		e.endWith(earlier)
 	}
-	if m.size(&e, spec); m.Format >= 4 {
+	m.size(&e, spec)
+	if m.Format >= 4 {
 		e.CreatedAt = c.WallTime
 	}
 	if named != nil {
@@ -257,7 +259,8 @@ func (m *Machine) endExports(reason base.EndReason, match func(Export) bool) {
 			continue
 		}
 		e.Ended = reason
-		if m.recordDelivery(&e); e.Recipe != nil {
+		m.recordDelivery(&e)
+		if e.Recipe != nil {
 			e.Recipe = &Recipe{ID: e.Recipe.ID}
 		}
 		m.store.Set(endedExportSpace+e.ID.Stem(), statemachine.Encode(nil, &e))
@@ -278,7 +281,8 @@ func (m *Machine) withoutLongEnded(exports []Export) []Export {
 		if e.Ended == "" {
 			continue
 		}
-		if ended = append(ended, ranked{i, newer[e.Owner]}); m.Format >= 4 {
+		ended = append(ended, ranked{i, newer[e.Owner]})
+		if m.Format >= 4 {
 			newer[e.Owner]++
 		}
 	}

@@ -41,7 +41,8 @@ func (m *Machine) keepingDropped(k *Key, grants []Grant) []Grant {
 	grants = slices.Clone(grants)
 	for i, g := range grants {
 		var was Grant
-		if set(&was, k.grantOn(g.Table)); m.Format >= 5 {
+		set(&was, k.grantOn(g.Table))
+		if m.Format >= 5 {
 			grants[i].Dropped = nil
 			for _, c := range was.Dropped {
 				if len(g.Slice.Columns) > 0 && slices.ContainsFunc(g.Dropped, func(named DroppedColumn) bool { return named.Name == c.Name }) {

@@ -100,7 +100,8 @@ func (m *Machine) changeKey(c *KeyChange, o *Origin) Result {
 	next.Revision++
 	*k = next
 	m.endExports(base.EndReleased, func(e Export) bool { return e.Owner == next.ID && !m.allows(&next, &e) })
-	if m.changed(); !m.allowsAllOf(&next, &was) {
+	m.changed()
+	if !m.allowsAllOf(&next, &was) {
 		m.revoke(subject("key", next.Name))
 	}
 	return Result{Key: &next}

@@ -39,7 +39,8 @@ func (m *Machine) crossGap(term uint64, gap Gap) {
 	if gap == NoGap || term <= m.GapTerm {
 		return
 	}
-	if m.GapTerm = term; gap == Uncounted {
+	m.GapTerm = term
+	if gap == Uncounted {
 		m.Catalog.Era = Era{m.Catalog.Era.Number + 1, m.Now}
 	}
 	for i := range m.Catalog.Exports {

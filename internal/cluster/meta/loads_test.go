@@ -21,7 +21,8 @@ func beginning(id LoadID, table string, create, replace bool) Command {
 func (r *rig) part(load LoadID, id base.RangeID, from, to string) Command {
 	table := r.Catalog.Load(load).Table.ID
 	d := base.Descriptor{ID: id, Span: base.TableSpan(table), Generation: base.FirstGeneration, Replicas: FirstReplicas([]base.NodeID{1}, nil)}
-	if d.Span.Start = base.RowKey(table, []byte(from)); to != "" {
+	d.Span.Start = base.RowKey(table, []byte(from))
+	if to != "" {
 		d.Span.End = base.RowKey(table, []byte(to))
 	}
 	return Command{AddPart: &AddPart{Load: load, Range: d}}
@@ -210,7 +211,8 @@ func TestALoadThatKeepsANodeFromLeavingMustGoOnOrEnd(t *testing.T) {
 		r.Catalog.Replicas = 1
 		r.expect("", beginning("t~1", "t", false, true))
 		part := r.part("t~1", 9, "", "b")
-		if r.expect("", part); c.begun {
+		r.expect("", part)
+		if c.begun {
 			r.storePart(part)
 		}
 		r.expect("", Command{Drain: 1})

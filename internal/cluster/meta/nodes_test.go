@@ -36,7 +36,8 @@ func TestOnlyAClusterThatNeverHadThreeVotersGoesBackToTwoNodes(t *testing.T) {
 			if c.table != nil {
 				r.Ranges[0].Descriptor.Replicas = c.table
 			}
-			if r.expect(c.want, Command{Drain: c.leaver, IsDown: !c.isUp}); c.want == "" {
+			r.expect(c.want, Command{Drain: c.leaver, IsDown: !c.isUp})
+			if c.want == "" {
 				must.Equal(t, "the replicas", r.Catalog.Replicas, 2)
 				r.expect("", Command{Drain: c.leaver})
 				r.expect(base.InUse, Command{Drain: 3, IsDown: true})

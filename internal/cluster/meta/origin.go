@@ -189,7 +189,8 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 		result.Altered = &Altered{t.Definition, t.ETag()}
 	}
 	if m.Catalog.Version != before {
-		if m.noteChange(c.Origin, s, deletes); deletes && c.Origin.IfMatch != nil {
+		m.noteChange(c.Origin, s, deletes)
+		if deletes && c.Origin.IfMatch != nil {
 			m.setOutcome(c.Origin.Key, deletionKey(c.Origin.Key, s, doomed), &Done{})
 		}
 		m.noteRecent(c.Origin, s)
@@ -218,7 +219,8 @@ func (m *Machine) noteChange(o *Origin, s Subject, deleted bool) {
 		return
 	}
 	h := m.history(s)
-	if h.Exists = !deleted; h.Exists {
+	h.Exists = !deleted
+	if h.Exists {
 		h.Created = m.Now
 	} else {
 		h.Deleted, h.Freed = m.Now, m.Catalog.Version

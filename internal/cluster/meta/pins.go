@@ -35,7 +35,8 @@ type SectionsPage struct {
 func (s Sections) FirstPage() Sections {
 	bytes := 0
 	for i := range s {
-		if bytes += s[i].Msgsize(); bytes >= PageBytes {
+		bytes += s[i].Msgsize()
+		if bytes >= PageBytes {
 			return s[:i+1]
 		}
 	}
@@ -81,7 +82,8 @@ func (m *Machine) storeSections(ts base.Timestamp, t *PinnedTable, key string, s
 	var table Table
 	set(&table, m.pinnedTable(t.Table))
 	for _, s := range sections {
-		if t.Totals.Add(s.Totals); s.Revision != table.Evolution.revisionAt(ts) {
+		t.Totals.Add(s.Totals)
+		if s.Revision != table.Evolution.revisionAt(ts) {
 			t.Unconverted += s.Totals.In[base.NDJSON].Bytes
 		}
 	}
@@ -162,7 +164,8 @@ func (m *Machine) openPin(o OpenPin) Result {
 	pin, place := Pin{TS: m.Catalog.Ceiling + base.Timestamp(o.Lead)*windowSize}, 0
 	for _, other := range m.Catalog.Pins {
 		if other.TS <= pin.TS || o.Lead > 0 && !o.Between {
-			if place++; other.TS >= pin.TS {
+			place++
+			if other.TS >= pin.TS {
 				pin.TS = other.TS + windowSize
 			}
 		}

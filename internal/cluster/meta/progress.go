@@ -81,7 +81,8 @@ func (v *View) With(p *Progress) *View {
 	for _, made := range p.Exports {
 		e := next.Export(made.ID)
 		e.Confirmed, e.Needs = made.Confirmed, made.Needs
-		if next.Pinned(e.TS, e.Table).From = made.From; !e.Since.IsZero() {
+		next.Pinned(e.TS, e.Table).From = made.From
+		if !e.Since.IsZero() {
 			e.Since.Needs, next.Pinned(e.Since.TS, e.Table).From = made.SinceNeeds, made.SinceFrom
 		}
 	}

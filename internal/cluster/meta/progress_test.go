@@ -30,7 +30,8 @@ func TestProgressMakesAnOldViewTheCatalog(t *testing.T) {
 		if all := r.Catalog.Exports; len(all) > 0 {
 			some = all[random.IntN(len(all))].ID
 		}
-		switch r.now = r.now.Add(10 * time.Second); random.IntN(40) {
+		r.now = r.now.Add(10 * time.Second)
+		switch random.IntN(40) {
 		case 0:
 			r.pin(newExport(step), newExport(-step))
 		case 1:

@@ -90,7 +90,8 @@ func (r *Range) weight() int {
 // FirstPage returns the first of some entries, up to the one that fills a page.
 func FirstPage(entries []Range, page int) []Range {
 	for i := range entries {
-		if page -= entries[i].weight(); page <= 0 {
+		page -= entries[i].weight()
+		if page <= 0 {
 			return entries[:i+1]
 		}
 	}
@@ -102,7 +103,8 @@ func Pages(entries []Range, page int) iter.Seq[[]Range] {
 	return func(yield func([]Range) bool) {
 		for left := entries; len(left) > 0; {
 			some := FirstPage(left, page)
-			if left = left[len(some):]; !yield(some) {
+			left = left[len(some):]
+			if !yield(some) {
 				return
 			}
 		}
@@ -124,7 +126,8 @@ func (m RangeMap) Since(after, upTo MapVersion, page int) (news []Range, reached
 	}
 	if all > page {
 		for _, upTo = range slices.Sorted(maps.Keys(weights)) {
-			if page -= weights[upTo]; page <= 0 {
+			page -= weights[upTo]
+			if page <= 0 {
 				break
 			}
 		}

@@ -77,7 +77,8 @@ func TestACachedMapCatchesUpPageByPageWhileTheMapChanges(t *testing.T) {
 			left.Version = version
 			right := left
 			right.Descriptor.ID, right.Descriptor.Span.Start, left.Descriptor.Span.End = base.RangeID(version+1), at, at
-			if truth.Update(right); left.Descriptor.Span.Start != at {
+			truth.Update(right)
+			if left.Descriptor.Span.Start != at {
 				version += MapVersion(random.Uint64N(2))
 				left.Version = version
 				truth.Update(left)
@@ -94,7 +95,8 @@ func TestACachedMapCatchesUpPageByPageWhileTheMapChanges(t *testing.T) {
 			}
 			var news []Range
 			news, seen = truth.Since(seen, version, page)
-			if more = len(news) >= page; len(news) >= page+mostPerVersion || !more && seen != version {
+			more = len(news) >= page
+			if len(news) >= page+mostPerVersion || !more && seen != version {
 				t.Fatalf("seed %d: %d entries reach version %d of %d", seed, len(news), seen, version)
 			}
 			for _, r := range news {

@@ -122,7 +122,8 @@ func (m *Machine) vetRecipe(spec *ExportSpec, table base.TableID, ts base.Timest
 // size gives a new export its rows and size, or else its recipe. Its spec has been vetted.
 func (m *Machine) size(e *Export, spec *ExportSpec) {
 	var selection *schema.Selection
-	if e.Recipe, selection, _ = m.recipeFor(spec, e.Table, e.TS); e.Recipe == nil {
+	e.Recipe, selection, _ = m.recipeFor(spec, e.Table, e.TS)
+	if e.Recipe == nil {
 		e.setSize(m.pinnedTable(e.Table).SchemaAt(e.TS), m.Catalog.Pinned(e.TS, e.Table).Totals)
 		return
 	}

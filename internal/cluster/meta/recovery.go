@@ -172,7 +172,8 @@ func (m *Machine) beginRecoveries(term uint64, plan []Recovery) Result {
 
 func (m *Machine) finishRecovery(f *FinishRecovery) {
 	if r := m.Catalog.Recovery(f.Range); r != nil && !r.Done {
-		if r.Done = true; f.Loss != nil {
+		r.Done = true
+		if f.Loss != nil {
 			r.Loss = *f.Loss
 		}
 		m.changed()

@@ -126,7 +126,8 @@ func (m *Machine) takeMembers(e Evidence) {
 	m.Catalog.Replicas = max(m.Catalog.Replicas, min(m.staying(), MaxReplicas))
 	for i := range m.Catalog.Nodes {
 		n := &m.Catalog.Nodes[i]
-		if m.LastNode = max(m.LastNode, e.LastNode, n.ID); !e.runs(n.ID) {
+		m.LastNode = max(m.LastNode, e.LastNode, n.ID)
+		if !e.runs(n.ID) {
 			n.Lost, n.Draining, n.Presumed = true, true, false
 		}
 	}
@@ -146,7 +147,8 @@ func (m *Machine) passTimestamps(e Evidence) {
 	}
 	m.Now = max(m.Now, e.Now)
 	m.Catalog.Ceiling += ceilingLeap
-	if m.Verdicts.Highest = m.Catalog.Ceiling; m.Trail != nil {
+	m.Verdicts.Highest = m.Catalog.Ceiling
+	if m.Trail != nil {
 		m.Trail.Untraced = m.Catalog.Ceiling
 	}
 }

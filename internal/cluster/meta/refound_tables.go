@@ -154,7 +154,8 @@ func (t *Table) changes() []schema.Change {
 }
 
 func (t *Table) rename(name string) {
-	if t.Definition.Name = name; t.Evolution != nil {
+	t.Definition.Name = name
+	if t.Evolution != nil {
 		t.Evolution = new(*t.Evolution)
 		t.Evolution.First.Name = name
 	}

@@ -34,8 +34,11 @@ type Answering struct {
 func (h *History) replayChange(o *Origin, deleted bool) {
 	if !deleted {
 		h.Questioned = 0
-	} else if h.Route, h.Unanswered = o.Route, 0; o.Bare {
-		h.Unanswered = o.Key
+	} else {
+		h.Route, h.Unanswered = o.Route, 0
+		if o.Bare {
+			h.Unanswered = o.Key
+		}
 	}
 }
 
@@ -46,7 +49,8 @@ func (m *Machine) replayGuesses(o *Origin, s Subject, h History) *Result {
 	switch {
 	case o.Bare && h.Unanswered == o.Key && m.Now.Sub(h.Deleted) < unansweredTime && (h.Exists || o.Proxied):
 		state := "The name is free"
-		if h.Unanswered = 0; h.Exists {
+		h.Unanswered = 0
+		if h.Exists {
 			state = "The name is in use again, and was left alone: to delete it, ask again"
 		}
 		refusal = failure(base.OutcomeUnknown, "this may be a repeat of a deletion of %s that was made but never answered. %s", s, state)
@@ -61,7 +65,8 @@ func (m *Machine) replayGuesses(o *Origin, s Subject, h History) *Result {
 		h.Questioned = m.Now
 	}
 	refusal.Err.RetryAfter = 2 * leastRepeatPause
-	if m.setHistory(s, h); o.Bare {
+	m.setHistory(s, h)
+	if o.Bare {
 		m.noteDone(o, refusal, nil)
 	}
 	return &refusal

@@ -55,11 +55,13 @@ func (d *Doubt) disproved(lost time.Duration) (needless time.Duration) {
 	for last, part := range slices.Backward(d.Parts) {
 		var run time.Duration
 		for i := last; i >= 0; i-- {
-			if run += d.Parts[i].By; later+run > mostDoubt { // a lease's doubt is then no true sum
+			run += d.Parts[i].By
+			if later+run > mostDoubt { // a lease's doubt is then no true sum
 				break
 			}
 			if (lost - run).Abs() <= 2*Agreement {
-				if needless = max(later-max(lost-run, 0), 0); !part.Counted {
+				needless = max(later-max(lost-run, 0), 0)
+				if !part.Counted {
 					return needless
 				}
 			}

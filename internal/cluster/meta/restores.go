@@ -112,7 +112,8 @@ func (m *Machine) loadToRestore(c *BeginRestore, drops map[columnName]DropID, de
 		refusal = cmp.Or(misfit(def, t.Definition), m.revival(c, drops, def, t.Definition))
 	}
 	for _, l := range m.Catalog.Loads {
-		if l.Replace = c.Replace; l.Restore != c.ID || l.Table.Definition.Name != def.Name || m.obstacleTo(&l) != nil {
+		l.Replace = c.Replace
+		if l.Restore != c.ID || l.Table.Definition.Name != def.Name || m.obstacleTo(&l) != nil {
 			continue
 		}
 		if m.Format < 5 || refusal == nil && !l.emptiesColumnOf(def) {
@@ -174,7 +175,8 @@ func (m *Machine) finishRestore(c *FinishRestore) Result {
 	for _, id := range c.Loads {
 		m.finishLoad(id)
 	}
-	if m.takeDrops(drops); m.Format >= 5 && len(loads) > 0 {
+	m.takeDrops(drops)
+	if m.Format >= 5 && len(loads) > 0 {
 		m.setDepartures(loads, nil)
 	}
 	m.expireSecrets()

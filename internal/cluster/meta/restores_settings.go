@@ -64,7 +64,8 @@ func (m *Machine) takeSettings(c *FinishRestore, coming []Table, began base.Time
 	}
 	for _, s := range c.Schedules {
 		name := subject("schedule", s.Name)
-		if s.Created = c.WallTime; m.Catalog.Schedule(s.Name) != nil || m.Format >= 5 && m.history(name).Deleted > began {
+		s.Created = c.WallTime
+		if m.Catalog.Schedule(s.Name) != nil || m.Format >= 5 && m.history(name).Deleted > began {
 			continue
 		}
 		if result := m.createSchedule(s); result.Err != nil {
@@ -72,7 +73,8 @@ func (m *Machine) takeSettings(c *FinishRestore, coming []Table, began base.Time
 		}
 		added = append(added, name)
 	}
-	if m.Catalog.Tables = before.Tables; refusal != nil {
+	m.Catalog.Tables = before.Tables
+	if refusal != nil {
 		m.Catalog = before
 		return refusal
 	}

@@ -29,12 +29,14 @@ func TestNotEveryShardIsToldToLeaveTheFinishToAnother(t *testing.T) {
 		}
 		begin.BeginRestore.Shard = shard
 		loads := r.expect("", begin).Loads
-		if delete(left, i); random.IntN(5) == 0 {
+		delete(left, i)
+		if random.IntN(5) == 0 {
 			continue
 		}
 		r.storePart(r.part(loads[i].ID, base.RangeID(100+r.Catalog.Load(loads[i].ID).Table.ID), "", ""))
 		var want, got base.Code
-		switch sent[i] = true; {
+		sent[i] = true
+		switch {
 		case len(sent) == 3:
 			clear(sent)
 			clear(left)

@@ -67,7 +67,8 @@ func (m *Machine) expireSecrets() {
 		if !expires && !slices.ContainsFunc(k.OldSecrets, over) {
 			continue
 		}
-		if k.OldSecrets = slices.DeleteFunc(slices.Clone(k.OldSecrets), over); expires {
+		k.OldSecrets = slices.DeleteFunc(slices.Clone(k.OldSecrets), over)
+		if expires {
 			k.Expired = true
 			m.endExports(base.EndReleased, func(e Export) bool { return e.Owner == k.ID })
 		}

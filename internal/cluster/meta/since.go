@@ -26,7 +26,8 @@ func (e *Export) Holds(yield func(base.Timestamp, base.Key) bool) {
 
 // need sets the first section that an export needs at each of its instants, by a key in it, or by the table's end.
 func (m *Machine) need(e *Export, key base.Key) {
-	if e.Needs = m.sectionStart(e.TS, e.Table, key); !e.Since.IsZero() {
+	e.Needs = m.sectionStart(e.TS, e.Table, key)
+	if !e.Since.IsZero() {
 		e.Since.Needs = m.sectionStart(e.Since.TS, e.Table, e.Needs)
 	}
 }
@@ -85,7 +86,8 @@ func (e *Export) endWith(named *Snapshot) {
 		}
 	}
 	e.Doubt = max(e.Doubt, e.Deadline.Sub(named.Deadline.Add(-named.Doubt)))
-	if e.CrossedGap = e.CrossedGap || named.CrossedGap; e.CrossedGap && named.ExpiresAt.Add(named.Leeway).Before(e.ExpiresAt.Add(e.Leeway)) {
+	e.CrossedGap = e.CrossedGap || named.CrossedGap
+	if e.CrossedGap && named.ExpiresAt.Add(named.Leeway).Before(e.ExpiresAt.Add(e.Leeway)) {
 		e.ExpiresAt, e.Leeway = named.ExpiresAt, named.Leeway
 	}
 }

@@ -46,7 +46,8 @@ func (m *Machine) noteCopy(s *Snapshot, e *Export) {
 	}
 	grant, n := e.grant(), 0
 	for earlier := range m.grantsOfCopies(s, e.Table, e.OwnerName) {
-		if n++; n == grantsKept || m.selectSame(e.Table, s.TS, earlier, grant) {
+		n++
+		if n == grantsKept || m.selectSame(e.Table, s.TS, earlier, grant) {
 			return
 		}
 	}

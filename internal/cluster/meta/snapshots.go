@@ -123,7 +123,8 @@ func (m *Machine) vetSnapshotName(spec *SnapshotSpec) *Result {
 		return m.vetFiring(spec)
 	}
 	owner, _ := m.scheduleOwning(spec.Name)
-	if owner = cmp.Or(owner, m.Catalog.Schedule(spec.Name)); owner != nil {
+	owner = cmp.Or(owner, m.Catalog.Schedule(spec.Name))
+	if owner != nil {
 		return new(failure(base.AlreadyExists, "the name %q belongs to schedule %q", spec.Name, owner.Name))
 	}
 	if _, refusal := m.snapshot(spec.Name); refusal != nil && refusal.Err.Code != base.SnapshotNotFound {
@@ -174,7 +175,8 @@ func (m *Machine) endSnapshots(reason base.EndReason, match func(Snapshot) bool)
 		if !match(s) {
 			continue
 		}
-		if m.forgetCopies(&s); s.Schedule == "" || reason != base.EndLease {
+		m.forgetCopies(&s)
+		if s.Schedule == "" || reason != base.EndLease {
 			m.recordEnd(s, reason)
 		}
 	}

@@ -22,7 +22,8 @@ func sortable(n uint64) string { return string(binary.BigEndian.AppendUint64(nil
 
 // setOutcome records the outcome of a key's request at a place.
 func (m *Machine) setOutcome(by KeyID, place string, done *Done) {
-	if m.store.Set(place, statemachine.Encode(nil, done)); m.Format >= 5 {
+	m.store.Set(place, statemachine.Encode(nil, done))
+	if m.Format >= 5 {
 		m.store.Set(outcomeIndexSpace+sortable(uint64(by))+place, []byte{1})
 	}
 }
@@ -49,7 +50,8 @@ func (m *Machine) sweepOutcomes(before base.Time) {
 			m.store.Delete(place)
 			m.store.Delete(index + place)
 		}
-		if room -= len(places); room == 0 {
+		room -= len(places)
+		if room == 0 {
 			return
 		}
 		m.store.Delete(deletedKeySpace + deleted)

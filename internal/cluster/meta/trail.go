@@ -123,7 +123,8 @@ func (m *Machine) trace(v ranges.Verdict, marks []byte) {
 		m.Trail = &Trail{Untraced: m.Verdicts.Highest}
 	}
 	t := m.Trail
-	if t.Open = (Traced{v.TS, v.Txn.Serial, marks}).appendTo(t.Open); len(t.Open) >= trailPageBytes {
+	t.Open = (Traced{v.TS, v.Txn.Serial, marks}).appendTo(t.Open)
+	if len(t.Open) >= trailPageBytes {
 		m.store.Set(trailKey(t.Next), t.Open)
 		t.Open, t.Next = nil, t.Next+1
 	}
@@ -142,12 +143,14 @@ func (m *Machine) siftTrail(s *SiftTrail) {
 	}
 	var all, kept []base.Span
 	for _, r := range m.Ranges {
-		if all = append(all, r.Descriptor.Span); slices.Contains(s.Keep, r.Descriptor.ID) {
+		all = append(all, r.Descriptor.Span)
+		if slices.Contains(s.Keep, r.Descriptor.ID) {
 			kept = append(kept, r.Descriptor.Span)
 		}
 	}
 	from, keep, dropped := t.Sifted, BoundsOf(kept...), map[Mark]base.Timestamp{}
-	if t.Sifted = max(t.Sifted, min(s.Before, t.Next)); len(kept) == 0 {
+	t.Sifted = max(t.Sifted, min(s.Before, t.Next))
+	if len(kept) == 0 {
 		from, t.First = t.First, t.Sifted
 	}
 	for _, d := range t.Dropped {
@@ -194,7 +197,8 @@ func (m *Machine) ReadTrail(of Bounds, from uint64) (commits []Traced, next uint
 		return nil, 0
 	}
 	page := t.Open
-	if from = max(from, t.First); from < t.Next {
+	from = max(from, t.First)
+	if from < t.Next {
 		page, next = m.store.Get(trailKey(from)), from+1
 	}
 	for commit := range tracedIn(page) {

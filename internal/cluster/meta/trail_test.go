@@ -13,7 +13,8 @@ func (r *rig) traced(of Bounds) (all []base.Timestamp) {
 		for _, c := range commits {
 			all = append(all, c.TS)
 		}
-		if page = next; page == 0 {
+		page = next
+		if page == 0 {
 			return all
 		}
 	}
@@ -33,7 +34,8 @@ func TestTheTrailKeepsTheCommitsOfARangeThatIsDownAndOwnsUpToThoseThatItDrops(t 
 	for ts := base.Timestamp(10); ts < 3010; ts++ {
 		request := requestFor(uint64(ts))
 		request.Ranges = AppendMark(AppendMark(nil, spans[ts%2]), spans[2])
-		if r.askVerdict(ts, request); ts%2 == 0 {
+		r.askVerdict(ts, request)
+		if ts%2 == 0 {
 			want = append(want, ts)
 		}
 	}

@@ -67,7 +67,8 @@ func (m *Machine) forgetVerdicts(horizon base.Time) {
 	})
 	for _, key := range keys {
 		var v Verdict
-		if m.load(key, &v); v.Began != 0 && v.Began < m.Verdicts.Horizon {
+		m.load(key, &v)
+		if v.Began != 0 && v.Began < m.Verdicts.Horizon {
 			m.store.Delete(key)
 			m.Verdicts.Forgotten = max(m.Verdicts.Forgotten, v.TS)
 		} else {

@@ -59,8 +59,10 @@ func (m *Machine) NewVerdictBatch(term uint64, first base.Timestamp, requests []
 	revoked, now := m.Revoked(), m.Logged()
 	for i, p := range requests {
 		ts := first + base.Timestamp(i)
-		if h.Verdicts[i].Txn = p.Txn; p.Commit && ts > p.Floor && p.Catalog >= revoked && (p.Expires == 0 || now <= p.Expires) {
-			if h.Verdicts[i].TS = ts; len(p.Ranges) > 0 {
+		h.Verdicts[i].Txn = p.Txn
+		if p.Commit && ts > p.Floor && p.Catalog >= revoked && (p.Expires == 0 || now <= p.Expires) {
+			h.Verdicts[i].TS = ts
+			if len(p.Ranges) > 0 {
 				h.Ranges = slices.Grow(h.Ranges, len(requests)-len(h.Ranges))[:i+1]
 				h.Ranges[i] = p.Ranges
 			}
@@ -121,7 +123,8 @@ func (m *Machine) Inquire(attempts []ranges.TxnID) ranges.Findings {
 }
 
 func (m *Machine) verdictOn(id ranges.TxnID) (ts base.Timestamp, stands bool) {
-	if ts, stands = m.commits[id]; stands || id.Began > m.Verdicts.Newest {
+	ts, stands = m.commits[id]
+	if stands || id.Began > m.Verdicts.Newest {
 		return ts, stands
 	}
 	v := Verdict{Coordinator: id.Coordinator, Serial: id.Serial}

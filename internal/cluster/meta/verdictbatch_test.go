@@ -67,7 +67,8 @@ func BenchmarkVerdictBatch(b *testing.B) {
 	var requests []VerdictRequest
 	var finished []ranges.TxnID
 	for serial := uint64(1); b.Loop(); serial++ {
-		if requests, finished = append(requests, requestFor(serial)), append(finished, requestFor(serial-20_000).Txn); len(requests) == 4 {
+		requests, finished = append(requests, requestFor(serial)), append(finished, requestFor(serial-20_000).Txn)
+		if len(requests) == 4 {
 			h := m.NewVerdictBatch(1, base.Timestamp(serial), requests)
 			h.Finished = finished
 			m.Apply(1, statemachine.Encode(nil, &Command{VerdictBatch: h}))

@@ -77,7 +77,8 @@ func NewView(c Catalog) *View {
 		open(l.Table)
 	}
 	for _, t := range c.Closing {
-		if open(t); t.Until != 0 {
+		open(t)
+		if t.Until != 0 {
 			successor := v.tables[t.Definition.Name]
 			successor.Predecessors = append(successor.Predecessors, Predecessor{t.ID, t.Until})
 		}

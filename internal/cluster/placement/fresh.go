@@ -49,7 +49,8 @@ func (p *planner) emptiest(t *tally, want int) (chosen []base.NodeID) {
 		if len(chosen) == want || !p.zones.admit(n.ID, chosen, want) {
 			continue
 		}
-		if chosen = append(chosen, n.ID); n.Up {
+		chosen = append(chosen, n.ID)
+		if n.Up {
 			up++
 		}
 	}

@@ -45,7 +45,8 @@ func (c *cluster) faultOfMeta(d base.Descriptor) string {
 	zonesUp, places := map[string]int{}, 0
 	for _, n := range c.nodes {
 		if n.Up {
-			if zonesUp[n.Zone]++; zonesUp[n.Zone] <= 2 {
+			zonesUp[n.Zone]++
+			if zonesUp[n.Zone] <= 2 {
 				places++
 			}
 		}

@@ -56,7 +56,8 @@ func (c *cluster) settleObservers(export Exporters) (moved, seeds int) {
 			}
 			d.SetMembers(d.Replicas, next)
 		}
-		if moved += len(moves); len(moves) == 0 {
+		moved += len(moves)
+		if len(moves) == 0 {
 			seeded = nil
 		}
 	}
@@ -138,7 +139,8 @@ func TestSecondObserversCostFewSeeds(t *testing.T) {
 		t.Helper()
 		_, seeds := c.settleObservers(export)
 		c.wantPairs(export)
-		if t.Logf("%s: %d seeds, of which %d are needed", what, seeds, least()); seeds > least()*3/2 {
+		t.Logf("%s: %d seeds, of which %d are needed", what, seeds, least())
+		if seeds > least()*3/2 {
 			t.Fail()
 		}
 	}

@@ -83,11 +83,13 @@ func (l Liveness) Explain(d base.Descriptor) (o Outage) {
 		}
 	}
 	slices.Sort(o.Absent)
-	if slices.Sort(o.WentBack); len(o.WentBack) > 1 {
+	slices.Sort(o.WentBack)
+	if len(o.WentBack) > 1 {
 		return o
 	}
 	o.WentBack = nil
-	if o.LostState = l.lostStates(d); o.LostState != nil {
+	o.LostState = l.lostStates(d)
+	if o.LostState != nil {
 		return o
 	}
 	vouched := Liveness{Up: l.Up, Expelled: l.Expelled}

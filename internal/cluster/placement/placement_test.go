@@ -49,7 +49,8 @@ func newCluster(t *testing.T, nodes int, rangesPerTable ...int) *cluster {
 
 func (c *cluster) carryOut(m Move) (copies int) {
 	for _, s := range m.Steps() {
-		if c.step(&c.ranges[m.Range.ID-2], s); s.Add != 0 {
+		c.step(&c.ranges[m.Range.ID-2], s)
+		if s.Add != 0 {
 			copies++
 		}
 	}
@@ -66,7 +67,8 @@ func (c *cluster) step(r *Range, m Step) {
 		}
 		replicas = append(replicas, base.Replica{ID: base.ReplicaID(m.Add)})
 	}
-	if r.Descriptor.Replicas = replicas; len(replicas) < r.Want {
+	r.Descriptor.Replicas = replicas
+	if len(replicas) < r.Want {
 		c.t.Fatalf("%+v left the range short", m)
 	}
 	if m.Lead != 0 {
@@ -164,7 +166,8 @@ func TestLeadersFollowLoadButNotItsNoise(t *testing.T) {
 		t.Errorf("load by node: %v", led)
 	}
 	for range 100 {
-		if measure(); len(c.plan()) > 0 {
+		measure()
+		if len(c.plan()) > 0 {
 			t.Fatal("noise of 5% moved a leader")
 		}
 	}
@@ -186,7 +189,8 @@ func TestRepairsFinishBeforeAnyMoveForBalance(t *testing.T) {
 	c.settle()
 	for c.nodes[7].Leaving = true; replicasByNode(c.ranges)[8] > 0; {
 		for _, m := range c.plan() {
-			if c.carryOut(m); m.Set != nil {
+			c.carryOut(m)
+			if m.Set != nil {
 				t.Fatalf("%+v was planned beside the repairs", m)
 			}
 		}
@@ -227,7 +231,8 @@ func TestAnyClusterSettles(t *testing.T) {
 		leaver := 1 + base.NodeID(random.IntN(len(c.nodes)))
 		c.nodes[leaver-1].Leaving = true
 		c.nodes[random.IntN(len(c.nodes))].Full = true
-		if c.settle(); replicasByNode(c.ranges)[leaver] != 0 {
+		c.settle()
+		if replicasByNode(c.ranges)[leaver] != 0 {
 			t.Errorf("seed %d: the leaving node still has replicas", seed)
 		}
 	}

@@ -44,13 +44,15 @@ func newPlanner(sets Sets, live Liveness, nodes []Node, ranges []Range) *planner
 	}
 	p.all = newTally(p.zones.fractions(nodes))
 	for _, n := range nodes {
-		if p.nodes[n.ID] = n; n.takes() {
+		p.nodes[n.ID] = n
+		if n.takes() {
 			p.takers = append(p.takers, n.ID)
 		}
 	}
 	for _, r := range ranges {
 		p.led[r.Leader] += p.scale.weigh(r)
-		if p.load += r.Load; r.NewLeader {
+		p.load += r.Load
+		if r.NewLeader {
 			p.newLoad[r.Leader] += r.Load
 		}
 		for _, node := range r.Behind {
@@ -104,7 +106,8 @@ func (p *planner) tallyOf(r Range) *tally {
 }
 
 func (p *planner) count(r Range, on []base.NodeID, by int) {
-	if p.tallyOf(r).count(on, by); !r.isMeta() {
+	p.tallyOf(r).count(on, by)
+	if !r.isMeta() {
 		p.all.count(on, by)
 	}
 }
@@ -125,7 +128,8 @@ func (p *planner) follow(r Range, m Move) []base.NodeID {
 			// It also takes the place of a demoted replica whose node is leaving.
 			on = slices.DeleteFunc(append(without(on, s.Add), s.Add), func(node base.NodeID) bool { return !p.staying(node) && !p.nodes[node].Up })
 		}
-		if on = without(on, s.Remove); s.Lead != 0 {
+		on = without(on, s.Remove)
+		if s.Lead != 0 {
 			p.led[r.Leader] -= p.scale.weigh(r)
 			p.led[s.Lead] += p.scale.weigh(r)
 			p.newLoad[s.Lead] += r.Load
@@ -141,7 +145,8 @@ func (p *planner) start(n int, m Move) {
 	p.moves, p.idle[n], p.steady[n] = append(p.moves, m), false, false
 	on := p.follow(r, m)
 	p.count(r, r.nodes(), -1)
-	if p.count(r, on, +1); !r.isMeta() {
+	p.count(r, on, +1)
+	if !r.isMeta() {
 		p.peers.count(on, +1)
 	}
 	// A move that is taken up again counts as an arrival only once it has lasted until the next plan. Those that keep failing would otherwise take every turn.

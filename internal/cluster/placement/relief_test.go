@@ -29,7 +29,8 @@ func TestAFullNodeWithItsUsualShareKeepsIt(t *testing.T) {
 	c := newCluster(t, 7, 40, 5, 1)
 	c.settle()
 	for i := range c.nodes {
-		if c.nodes[i].Full = true; c.settle() > 0 {
+		c.nodes[i].Full = true
+		if c.settle() > 0 {
 			t.Fatalf("replicas moved once %d nodes were full", i+1)
 		}
 	}

@@ -24,7 +24,8 @@ func (p *planner) membersOf(r Range) (m members) {
 		node := member.ID.Node()
 		switch n := p.nodes[node]; {
 		case member.Demoted:
-			if m.demoted = node; p.staying(node) && !p.isStuck(r, node) {
+			m.demoted = node
+			if p.staying(node) && !p.isStuck(r, node) {
 				m.awaited++
 			}
 			if n.Up && (m.returning == 0 || slices.Contains(r.Ready, node)) {

@@ -40,7 +40,8 @@ func (l *life) splitTo(ranges int) {
 		for _, n := range l.random.Perm(len(l.ranges))[:min(len(l.ranges), ranges-len(l.ranges))] {
 			child := l.ranges[n]
 			child.Descriptor.ID = base.RangeID(len(l.ranges) + 2)
-			if l.ranges = append(l.ranges, child); len(l.ranges)%(1+len(l.ranges)/20) == 0 {
+			l.ranges = append(l.ranges, child)
+			if len(l.ranges)%(1+len(l.ranges)/20) == 0 {
 				l.run()
 			}
 		}
@@ -58,7 +59,8 @@ func (l *life) run() (copies []base.NodeID) {
 		}
 		for i := range l.ranges {
 			r := &l.ranges[i]
-			if busy = busy || r.Moving != nil; r.Moving != nil && l.random.IntN(2) == 0 {
+			busy = busy || r.Moving != nil
+			if r.Moving != nil && l.random.IntN(2) == 0 {
 				before := r.nodes()
 				l.carryOut(*r.Moving)
 				copies, r.Moving = append(copies, slices.DeleteFunc(r.nodes(), func(n base.NodeID) bool { return slices.Contains(before, n) })...), nil
@@ -85,7 +87,8 @@ func (l *life) kill(node base.NodeID) {
 func (l *life) resize(by int) (copies, least int) {
 	held := replicasByNode(l.ranges)
 	before := slices.Sorted(maps.Keys(held))
-	if l.add(max(by, 0)); by < 0 {
+	l.add(max(by, 0))
+	if by < 0 {
 		for _, node := range before[len(before)+by:] {
 			l.nodes[node-1].Leaving, l.nodes[node-1].Removed, least = true, true, least+held[node]
 		}
@@ -121,11 +124,13 @@ func TestANodeHasFewPeers(t *testing.T) {
 		l, peers := newLife(t, 1, 0, nodes, 8*nodes), 0
 		for _, n := range l.nodes {
 			own := l.peersOf(n.ID)
-			if peers += own; own > 2*usual {
+			peers += own
+			if own > 2*usual {
 				t.Errorf("node %d of %d has %d peers", n.ID, nodes, own)
 			}
 		}
-		if l.wantEven(l.ranges, nodes); peers > nodes*usual*5/4 {
+		l.wantEven(l.ranges, nodes)
+		if peers > nodes*usual*5/4 {
 			t.Errorf("%d nodes have %d peers in all", nodes, peers)
 		}
 	}
@@ -163,7 +168,8 @@ func TestPairsShareTheirLeadershipsWhileAZoneIsAway(t *testing.T) {
 	for i := range c.ranges {
 		c.ranges[i].Descriptor.Replicas[2] = base.Replica{ID: 3, Learner: true, Demoted: true}
 	}
-	if c.settle(); c.ledBy(2) < 17 || c.ledBy(3) > 0 {
+	c.settle()
+	if c.ledBy(2) < 17 || c.ledBy(3) > 0 {
 		t.Errorf("the nodes lead %d, %d and %d ranges", c.ledBy(1), c.ledBy(2), c.ledBy(3))
 	}
 }
@@ -173,10 +179,12 @@ func TestWhilePartnersDownloadOneRangeMovesForBalanceAndRepairsGoOn(t *testing.T
 	c.nodes[0].Exports = true
 	copying := func() []Move { return slices.DeleteFunc(c.plan(), func(m Move) bool { return m.Lead != 0 }) }
 	moves := copying()
-	if c.ranges[moves[0].Range.ID-2].Moving = &moves[0]; len(moves) != 1 || len(copying()) != 0 {
+	c.ranges[moves[0].Range.ID-2].Moving = &moves[0]
+	if len(moves) != 1 || len(copying()) != 0 {
 		t.Errorf("%d moves began, and then %d more", len(moves), len(copying()))
 	}
-	if c.nodes[2] = (Node{ID: 3, Leaving: true}); len(copying()) < 2*arrivalsPerNode {
+	c.nodes[2] = (Node{ID: 3, Leaving: true})
+	if len(copying()) < 2*arrivalsPerNode {
 		t.Errorf("only %d repairs began", len(copying()))
 	}
 }
@@ -184,7 +192,8 @@ func TestWhilePartnersDownloadOneRangeMovesForBalanceAndRepairsGoOn(t *testing.T
 func TestMoreRangesAreRepairedAtOnceIfTheyAreSmall(t *testing.T) {
 	for _, small := range []bool{false, true} {
 		c, want := newCluster(t, 4, 40), arrivalsPerNode
-		if c.nodes[2] = (Node{ID: 3, Leaving: true}); small {
+		c.nodes[2] = (Node{ID: 3, Leaving: true})
+		if small {
 			want *= smallPerArrival
 		}
 		for i := range c.ranges {

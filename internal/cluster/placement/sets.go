@@ -38,7 +38,8 @@ func (s Sets) Arrange(nodes []Node, ranges []Range) Sets {
 	var candidates []candidate
 	var staying []base.NodeID
 	for _, n := range nodes {
-		if candidates = append(candidates, candidate{n.ID, n.Zone, n.Leaving, n.Removed}); !n.Leaving {
+		candidates = append(candidates, candidate{n.ID, n.Zone, n.Leaving, n.Removed})
+		if !n.Leaving {
 			staying = append(staying, n.ID)
 		}
 	}

@@ -45,7 +45,8 @@ func newTally(fractions map[base.NodeID]float64) *tally {
 
 // count adds a range that is on some nodes, or takes it away.
 func (t *tally) count(nodes []base.NodeID, by int) {
-	if t.ranges += by; len(nodes) == setSize {
+	t.ranges += by
+	if len(nodes) == setSize {
 		t.on[trioOf(nodes)] += by
 	}
 	for _, node := range nodes {

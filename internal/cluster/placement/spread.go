@@ -95,7 +95,8 @@ func (p *planner) optionsFor(t *tally, node base.NodeID) (options []option) {
 		for len(movable) > 0 && !p.steady[movable[0]] {
 			movable = movable[1:]
 		}
-		if t.movable[from] = movable; len(movable) == 0 || slices.Contains(from[:], node) != gives {
+		t.movable[from] = movable
+		if len(movable) == 0 || slices.Contains(from[:], node) != gives {
 			continue
 		}
 		// Steps of the golden ratio cover the sets evenly, and keep any few neighbouring ranges far apart.

@@ -49,7 +49,8 @@ type need struct {
 func (p *planner) targetFor(r Range, replaced base.NodeID) base.NodeID {
 	var key need
 	if nodes := r.nodes(); len(nodes) == setSize {
-		if key = (need{r.table(), trioOf(nodes), replaced}); p.waiting[key] {
+		key = (need{r.table(), trioOf(nodes), replaced})
+		if p.waiting[key] {
 			return 0
 		}
 	}
@@ -77,7 +78,8 @@ func (p *planner) candidate(r Range, replaced base.NodeID) base.NodeID {
 		if table := p.tallyOf(r); !r.isMeta() {
 			t.roomy, t.poor, t.surplus = table.room(node) > 0, table.spare(node) < 0, table.surplus(node)
 			t.roomyInAll, t.poorInAll = p.all.room(node) > 0, p.all.spare(node) < 0
-			if t.widens = p.arrivals[node] == 0 && width < repairWidth; t.roomy { // if none has room, the emptiest will do
+			t.widens = p.arrivals[node] == 0 && width < repairWidth
+			if t.roomy { // if none has room, the emptiest will do
 				t.strangers = p.peers.strangers(node, others)
 			}
 		}

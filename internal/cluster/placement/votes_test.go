@@ -23,7 +23,8 @@ func sketch(t *testing.T, words string) *cluster {
 			'R': {Up: true, Leaving: true, Removed: true}, 'C': {Up: true, Full: true, Choked: true},
 		}[word[0]]
 		n.ID = base.NodeID(i + 1)
-		if c.nodes = append(c.nodes, n); len(word) == 1 {
+		c.nodes = append(c.nodes, n)
+		if len(word) == 1 {
 			continue
 		}
 		id, kind := base.ReplicaID(n.ID), word[1:]
@@ -93,7 +94,8 @@ func TestADemotionWaitsForNoSnapshotAndAFailedOneHoldsUpNoRepair(t *testing.T) {
 	if got := c.steps(); !slices.Equal(got, []Step{{Demote: 3}}) {
 		t.Errorf("beside a copy, the steps are %+v", got)
 	}
-	if r.Moving, r.Demoting = nil, true; c.steps() != nil {
+	r.Moving, r.Demoting = nil, true
+	if c.steps() != nil {
 		t.Errorf("during a demotion, the steps are %+v", c.steps())
 	}
 	r.Demoting, r.DemotionFailed = false, true

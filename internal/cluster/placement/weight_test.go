@@ -40,7 +40,8 @@ func TestTheMetaLeaderOfALargeClusterLeadsNothingElse(t *testing.T) {
 func TestTheMetaLeaderOfASmallClusterKeepsItsShare(t *testing.T) {
 	for _, nodes := range []int{3, 5, largeCluster - 1} {
 		c := newBusyCluster(t, nodes)
-		if c.settle(); c.ledBy(1) < 5 {
+		c.settle()
+		if c.ledBy(1) < 5 {
 			t.Errorf("of %d nodes, it leads %d groups, where 5 make its share", nodes, c.ledBy(1))
 		}
 	}

@@ -26,7 +26,8 @@ type zones struct {
 func newZones(nodes []Node) zones {
 	z := zones{names: map[base.NodeID]string{}, sizes: map[zone]int{}, limits: map[int]int{}}
 	for _, n := range nodes {
-		if z.names[n.ID] = n.Zone; !n.Removed {
+		z.names[n.ID] = n.Zone
+		if !n.Removed {
 			z.sizes[z.of(n.ID)]++
 			z.nodes++
 		}

@@ -76,7 +76,8 @@ func TestAClusterThatIsGivenZonesMovesToThemAndANewLeaderMovesNothing(t *testing
 		t.Errorf("%d copies for %d ranges", copies, len(c.ranges))
 	}
 	c.wantAtMostInAZone(1)
-	if c.sets = (Sets{}); c.settle() != 0 {
+	c.sets = (Sets{})
+	if c.settle() != 0 {
 		t.Error("a leader that had forgotten the sets moved ranges")
 	}
 }
@@ -109,7 +110,8 @@ func TestOneNodeMoreOrLessMovesLittleAndNoStepCrowdsAZone(t *testing.T) {
 				for _, m := range moves {
 					r := &c.ranges[m.Range.ID-2]
 					for _, s := range m.Steps() {
-						if c.step(r, s); s.Add != 0 {
+						c.step(r, s)
+						if s.Add != 0 {
 							copies++
 							if on := without(r.nodes(), s.Replacing); c.mostInOneZone(on) > 1 {
 								t.Fatalf("seed %d: %+v gave votes to %v", seed, m, on)

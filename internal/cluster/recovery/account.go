@@ -58,7 +58,8 @@ func AccountOf(stretches []Stretch, record Record) (a meta.Account) {
 		a.Torn, a.Owed = append(a.Torn, torn...), append(a.Owed, owed...)
 	}
 	slices.Sort(a.Torn)
-	if a.Torn = slices.Compact(a.Torn); len(a.Torn) > mostTorn {
+	a.Torn = slices.Compact(a.Torn)
+	if len(a.Torn) > mostTorn {
 		a.Torn = a.Torn[:mostTorn]
 		lacking(a.Torn[mostTorn-1])
 	}
@@ -86,7 +87,8 @@ func knowledgeOf(stretches []Stretch, lacking func(after base.Timestamp)) (all [
 				continue
 			}
 			outdone := func(o Stretch) bool { return o.Overlaps(k.Span) && compare(*o.Replicas[0], *best) < 0 }
-			if all = append(all, k); k.Span.Start < whole.Start || k.Span.End > whole.End || slices.ContainsFunc(stretches, outdone) {
+			all = append(all, k)
+			if k.Span.Start < whole.Start || k.Span.End > whole.End || slices.ContainsFunc(stretches, outdone) {
 				lacking(0)
 			}
 		}

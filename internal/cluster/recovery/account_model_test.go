@@ -120,7 +120,8 @@ func (h history) play() *aftermath {
 			a.log(ranges.Command{Prepare: &ranges.Prepare{Txn: id, Anchor: add.Key, Writes: []ranges.Write{add}, Joint: true, Judged: true}})
 		case is(verdicts + untraced):
 			request := meta.VerdictRequest{Txn: id, Commit: true}
-			if a.issued++; is(verdicts) {
+			a.issued++
+			if is(verdicts) {
 				request.Ranges = meta.AppendMark(meta.AppendMark(nil, modelRange.Span), base.TableSpan(2))
 			}
 			a.decided[i] = a.hear(a.meta.NewVerdictBatch(1, a.issued, []meta.VerdictRequest{request}))[0].TS
@@ -161,11 +162,13 @@ func (a *aftermath) breach(flaw string) string {
 	c.Knows, c.Unconfirmed, err = ranges.Audit(a.committed, a.tail, [][]byte{state})
 	verdict := func(id ranges.TxnID) base.Timestamp { return a.meta.Inquire([]ranges.TxnID{id}).Verdicts[0].TS }
 	record := Record{Stands: func(id ranges.TxnID) bool { return verdict(id) != 0 }}
-	if record.Commits, _ = a.meta.ReadTrail(bounds, 0); flaw != trustedRecord {
+	record.Commits, _ = a.meta.ReadTrail(bounds, 0)
+	if flaw != trustedRecord {
 		record.Lacks = a.meta.TrailLacks(bounds)
 	}
 	account, rebuild, all := AccountOf(Stretches(modelRange.Span, []Replica{c}), record), ranges.NewRebuild(modelRange, modelTable, 1<<20), func(base.Key) bool { return true }
-	if must.Do(err, rebuild.Inherit(state, all, all)); flaw != noneOwed {
+	must.Do(err, rebuild.Inherit(state, all, all))
+	if flaw != noneOwed {
 		rebuild.Owe(account.Owed)
 	}
 	for key, value := range a.rows.values {
@@ -204,7 +207,8 @@ func (a *aftermath) judge(account meta.Account) string {
 func firstBreach(flaw string) (breach string, in history, recoveries int) {
 	for queue := []history{""}; len(queue) > 0; queue = append(queue[1:], queue[0].next()...) {
 		if h := queue[0]; h.has(cutOff) {
-			if recoveries, breach = recoveries+1, h.play().breach(flaw); breach != "" {
+			recoveries, breach = recoveries+1, h.play().breach(flaw)
+			if breach != "" {
 				return breach, h, recoveries
 			}
 		}

@@ -65,7 +65,8 @@ func (a Assembly) copyRows() (map[base.Key]*Replica, error) {
 		err := merge(read, s.Sources(), len(s.Ahead), in.Start, in.End, ranges.IsLater, func(record string, c choice) error {
 			key := base.Key(record[len(statemachine.RowSpace):])
 			if c.from.locks(record) {
-				if sources[key] = c.from; c.unknown {
+				sources[key] = c.from
+				if c.unknown {
 					a.State.LeaveOut(key)
 				}
 			}

@@ -15,7 +15,8 @@ import (
 
 // stories calls visit with each moment that up to some number of changes lead to.
 func stories(from moment, length int, told string, visit func(moment, string)) {
-	if visit(from, told); length == 0 {
+	visit(from, told)
+	if length == 0 {
 		return
 	}
 	changes := maps.Clone(groupChanges)

@@ -106,7 +106,8 @@ func (m moment) after(change func(moment) bool) (moment, bool) {
 		first.Name = view.TableByID(id).Schema.Definition().Name
 		s := ranges.Summary{Table: first, Changes: view.TableByID(id).Schema.History(), Closed: view.Deleted(id)}
 		if view.Serves(id) {
-			if s.Now = next.Now; !m.idle {
+			s.Now = next.Now
+			if !m.idle {
 				s.Highest = base.Timestamp(next.Now)
 			}
 		}

@@ -95,7 +95,8 @@ func (s Situation) absent(replicas []Replica) []base.NodeID {
 	named := s.Suspects()
 	for _, d := range named {
 		if r := s.unfinished(d); r != nil {
-			if nodes = append(nodes, r.Sources...); r.Roll != nil {
+			nodes = append(nodes, r.Sources...)
+			if r.Roll != nil {
 				nodes = append(nodes, r.Roll.Absent...)
 			}
 		}
@@ -190,7 +191,8 @@ func (s Situation) chooseFounder(r *meta.Recovery, replicas []Replica, founded m
 		inTheWay := slices.ContainsFunc(replicas, func(c Replica) bool { return c.Node == id && !r.Range.Retires(c.Descriptor) })
 		n := s.Nodes[id]
 		for _, fault := range []bool{!n.Up || !n.Storage, inTheWay, !n.Roomy, n.Damaged || len(r.Sources) == 0 || r.Sources[0] != id} {
-			if unfit *= 2; fault {
+			unfit *= 2
+			if fault {
 				unfit++
 			}
 		}

@@ -96,7 +96,8 @@ func (r *Router) SendThen(ctx context.Context, now base.Time, patience time.Dura
 // start sends the commands, and calls complete once each has an answer.
 func (e *fanOut) start(now base.Time, commands []ranges.Command) {
 	e.parts, e.began = make([]fanOutPart, len(commands)), time.Now()
-	if e.open.Store(int64(len(commands))); len(commands) == 0 {
+	e.open.Store(int64(len(commands)))
+	if len(commands) == 0 {
 		e.complete(e)
 	}
 	for i := range commands {
@@ -123,7 +124,8 @@ func (e *fanOut) start(now base.Time, commands []ranges.Command) {
 func (e *fanOut) end(p *fanOutPart, body []byte, err error) {
 	e.router.noteOutcome(&p.call, e.began, err)
 	p.body, p.err = body, err
-	if p.ended.Store(true); e.open.Add(-1) == 0 {
+	p.ended.Store(true)
+	if e.open.Add(-1) == 0 {
 		e.complete(e)
 	}
 }

@@ -49,7 +49,8 @@ func (m metaModel) steps(s metaState, to func(string, base.NodeID, metaState)) {
 		}
 	}
 	next, voters := s, m.generations[s.committed]
-	if next.committed++; quorum.Reached(voters, func(n base.NodeID) quorum.State {
+	next.committed++
+	if quorum.Reached(voters, func(n base.NodeID) quorum.State {
 		if v := s.nodes[n]; v.logged > s.committed {
 			return voter{unconfirmed: v.unconfirmed}.standing()
 		}
@@ -92,8 +93,10 @@ func (m metaModel) hear(s metaState, n base.NodeID, to func(string, base.NodeID,
 		next.nodes[n].ack = quorum.Confirmed
 		to("is given up", n, next)
 	}
-	if next = s; s.deleted {
-		if next.nodes[n].news = heard; !s.complete {
+	next = s
+	if s.deleted {
+		next.nodes[n].news = heard
+		if !s.complete {
 			next.nodes[n].ack = voter{unconfirmed: v.unconfirmed}.standing()
 		}
 	} else {
@@ -133,7 +136,8 @@ func TestNoFalseWordGivesAWrongRead(t *testing.T) {
 			t.Parallel()
 			m := metaModel{c.scenario, none}
 			states, wrong := search(metaState{}, m.steps, m.serves)
-			if t.Log(states, "states"); wrong != nil {
+			t.Log(states, "states")
+			if wrong != nil {
 				t.Error(strings.Join(wrong, "; "))
 			}
 		})

@@ -76,7 +76,8 @@ func (b *Book) Learn(members []meta.Node) {
 		places := maps.Clone(*old)
 		for _, n := range members {
 			p := places[n.ID]
-			if p.lost = n.Lost; n.Moves >= p.moves {
+			p.lost = n.Lost
+			if n.Moves >= p.moves {
 				p.addr, p.moves = n.Addr, n.Moves
 			}
 			places[n.ID] = p

@@ -130,7 +130,8 @@ var (
 func TestAReadTakesAnAnswerThatComesAfterOthersWereAsked(t *testing.T) {
 	asked := make(chan func(response), 100)
 	r := routerTo(t, func(respond func(response)) { asked <- respond }, func(respond func(response)) {
-		if respond(response{Status: elsewhere}); len(asked) > 0 {
+		respond(response{Status: elsewhere})
+		if len(asked) > 0 {
 			(<-asked)(someRow)
 		}
 	})

@@ -67,7 +67,8 @@ func (r *Router) runQuery(ctx context.Context, rep *replica.Replica, q ranges.Qu
 			return queryResult, err
 		}
 		briefly, cancel := context.WithTimeout(ctx, holderTime)
-		if rep.Await(briefly, func() bool { return machine.Settled(query, false) }); errors.Is(briefly.Err(), context.DeadlineExceeded) {
+		rep.Await(briefly, func() bool { return machine.Settled(query, false) })
+		if errors.Is(briefly.Err(), context.DeadlineExceeded) {
 			rep.Await(ctx, func() bool { return machine.Settled(query, true) })
 		}
 		cancel()
@@ -90,7 +91,8 @@ func (r *Router) tryQuery(rep *replica.Replica, query *ranges.PendingQuery, serv
 		if !servesReads() { // asked last, since a leader that stops serving reads loses track of its proposals
 			return
 		}
-		if refusal, err = status, nil; status == ranges.OK {
+		refusal, err = status, nil
+		if status == ranges.OK {
 			stored = rep.Excerpt(records)
 		}
 	})

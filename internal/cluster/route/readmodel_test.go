@@ -164,7 +164,8 @@ func (m model) commit(s state, then func(holders nodeSet, next state)) {
 	var able nodeSet
 	stood := false
 	for n := range base.NodeID(mostNodes) {
-		if stood = stood || s.nodes[n].vote != quorum.Silent; m.uses(n) && m.runs(s, n) && s.nodes[n].term == 1 {
+		stood = stood || s.nodes[n].vote != quorum.Silent
+		if m.uses(n) && m.runs(s, n) && s.nodes[n].term == 1 {
 			able = able.with(n)
 		}
 	}
@@ -198,7 +199,8 @@ func (m model) restart(s state, n base.NodeID, to step) {
 		confirm(s)
 	} else if v.unconfirmed {
 		m.commit(s, func(holders nodeSet, next state) {
-			if next.ghost = s.ghost.without(n); holders.has(n) { // node 0 has heard of the new run
+			next.ghost = s.ghost.without(n)
+			if holders.has(n) { // node 0 has heard of the new run
 				confirm(next)
 			}
 		})
@@ -207,7 +209,8 @@ func (m model) restart(s state, n base.NodeID, to step) {
 		return
 	}
 	before, v := s.nodes[n], &s.nodes[n]
-	if s.restarts, v.unconfirmed, v.shown, v.news = s.restarts+1, true, 0, noCatalog; m.flaw == answersUnbriefed {
+	s.restarts, v.unconfirmed, v.shown, v.news = s.restarts+1, true, 0, noCatalog
+	if m.flaw == answersUnbriefed {
 		v.news = notYet
 	}
 	to("restarts", n, s)
@@ -248,17 +251,20 @@ func (m model) hasSplit(generation uint8) bool {
 
 func (m model) brief(s state, n base.NodeID, to step) {
 	if next, v := s, s.nodes[n]; v.news == heard && !s.complete {
-		if next.nodes[n].ack = v.standing(); m.flaw == plainMajority {
+		next.nodes[n].ack = v.standing()
+		if m.flaw == plainMajority {
 			next.nodes[n].ack = quorum.Confirmed
 		}
 		to("tells the meta leader", n, next)
 	}
 	if n == 0 {
-		if s.briefed = s.mapped; m.flaw == mapBeforeVersion {
+		s.briefed = s.mapped
+		if m.flaw == mapBeforeVersion {
 			to("takes in the map", n, s)
 		}
 	}
-	if s.nodes[n].news = notYet; s.deleted {
+	s.nodes[n].news = notYet
+	if s.deleted {
 		s.nodes[n].news = heard
 	}
 	to("is briefed", n, s)
@@ -268,7 +274,8 @@ func (m model) administer(s state, to step) {
 	next := s
 	next.deleted = true
 	to("misses a change in the meta group", 0, next)
-	if next = s; s.mapped < s.committed && (!m.recovers || !s.deleted) {
+	next = s
+	if s.mapped < s.committed && (!m.recovers || !s.deleted) {
 		next.mapped++
 		to("has its next generation mapped", 0, next)
 	}
@@ -316,7 +323,8 @@ func (m model) answer(s state, n base.NodeID, to step) {
 	if _, member := m.generations[s.generation].On(n); !member || !s.asked || s.agreed.has(n) {
 		return
 	}
-	if s.agreed = s.agreed.with(n); s.ghost.has(n) {
+	s.agreed = s.agreed.with(n)
+	if s.ghost.has(n) {
 		to("agrees in its earlier process", n, s)
 	}
 	if v := s.nodes[n]; v.shown == 1 && (!v.unconfirmed || m.flaw == unconfirmedAnswers) {

@@ -129,7 +129,8 @@ func (r *Router) Pieces(ctx context.Context, ts base.Timestamp, section base.Spa
 			return nil, err
 		}
 		// A piece is listed by the range in which it starts, and may reach over thousands of others.
-		if all, from = append(all, p.Extents...), p.End; len(all) > 0 {
+		all, from = append(all, p.Extents...), p.End
+		if len(all) > 0 {
 			from = max(from, all[len(all)-1].Span.End)
 		}
 	}

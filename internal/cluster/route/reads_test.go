@@ -22,7 +22,8 @@ func TestAProvisionalRowCountsOnlyWithAFollowersWord(t *testing.T) {
 			var req request
 			must.Get(req.UnmarshalMsg(body))
 			got := Reading{Version: ranges.Version{TS: 5, Row: []byte("confirmed by the leader")}, Revoked: 3}
-			if got.provisional = len(req.Body) > 0; got.provisional {
+			got.provisional = len(req.Body) > 0
+			if got.provisional {
 				got.Row = []byte("provisional")
 			}
 			reply(statemachine.Encode(nil, &response{Body: got.encode()}), nil)
@@ -50,7 +51,8 @@ func TestTheReadsOfARowInDoubtPollTogether(t *testing.T) {
 	var asked atomic.Int32
 	settled := time.Now().Add(500 * time.Millisecond)
 	r := routerTo(t, func(respond func(response)) {
-		if asked.Add(1); time.Now().Before(settled) {
+		asked.Add(1)
+		if time.Now().Before(settled) {
 			respond(response{Status: inDoubt})
 		} else {
 			respond(someRow)
@@ -64,7 +66,8 @@ func TestTheReadsOfARowInDoubtPollTogether(t *testing.T) {
 			}
 		})
 	}
-	if all.Wait(); asked.Load() > reads+100 {
+	all.Wait()
+	if asked.Load() > reads+100 {
 		t.Errorf("%d reads asked the leader %d times", reads, asked.Load())
 	}
 	t.Log("questions:", asked.Load())

@@ -95,7 +95,8 @@ func TestNoOrderOfEventsGivesAWrongRead(t *testing.T) {
 			}
 			t.Parallel()
 			states, wrong := model{c.scenario, none}.search()
-			if t.Log(states, "states"); wrong != nil {
+			t.Log(states, "states")
+			if wrong != nil {
 				t.Error(strings.Join(wrong, "; "))
 			}
 		})
@@ -114,7 +115,8 @@ func TestEachRuleOfAReadIsNeeded(t *testing.T) {
 			}
 			t.Parallel()
 			_, wrong := model{in, planted}.search()
-			if t.Log(strings.Join(wrong, "; ")); wrong == nil {
+			t.Log(strings.Join(wrong, "; "))
+			if wrong == nil {
 				t.Error("no read goes wrong")
 			}
 		})

@@ -50,7 +50,8 @@ func TestALeaderThatIsCutOffFromAReplacementHandsOver(t *testing.T) {
 		must.Equal(t, "the node is unreachable", errors.Is(err, transport.ErrNotSent), true)
 		looks := 0
 		leader := &stuckLeader{looked: func() {
-			if looks++; c.dies && looks == 2 {
+			looks++
+			if c.dies && looks == 2 {
 				book.SetDown([]base.NodeID{4})
 			}
 		}}

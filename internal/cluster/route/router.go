@@ -147,7 +147,8 @@ func (r *Router) ask(node base.NodeID, c *call, done func(response)) {
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
 func recycle(buffer *[]byte) {
-	if *buffer = (*buffer)[:0]; cap(*buffer) <= transport.HeavyBytes {
+	*buffer = (*buffer)[:0]
+	if cap(*buffer) <= transport.HeavyBytes {
 		scratch.Put(buffer)
 	}
 }
@@ -200,7 +201,8 @@ func (r *Router) do(ctx context.Context, c *call, patience time.Duration) ([]byt
 			rest()
 			continue
 		}
-		if open = append(open, node); c.harmless {
+		open = append(open, node)
+		if c.harmless {
 			next.Reset(readTime)
 		} else {
 			next.Stop()

@@ -27,7 +27,8 @@ func TestACallTriesTheLeaderAndEveryReplica(t *testing.T) {
 	}
 	var asked []base.NodeID
 	for range 2 * len(entry.Descriptor.Replicas) {
-		if asked = append(asked, r.pick(c)); c.asked != 2 && c.Generation != 0 {
+		asked = append(asked, r.pick(c))
+		if c.asked != 2 && c.Generation != 0 {
 			t.Fatalf("a guess at node %d does not ask for a hint", c.asked)
 		}
 	}

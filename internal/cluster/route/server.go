@@ -79,7 +79,8 @@ func (r *Router) serve(req *request, respond func(response)) {
 		respond(resp)
 	}
 	if req.Intent != nil {
-		if done = admit(rep, req.Intent, done); done == nil {
+		done = admit(rep, req.Intent, done)
+		if done == nil {
 			return
 		}
 	}

@@ -42,7 +42,8 @@ const readingHeadBytes = 19
 func (r Reading) encode() []byte {
 	b := binary.BigEndian.AppendUint64(make([]byte, 0, readingHeadBytes+len(r.Row)), uint64(r.TS))
 	b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(b, uint64(r.Revoked)), uint16(r.Era))
-	if b = append(b, 0); r.provisional {
+	b = append(b, 0)
+	if r.provisional {
 		b[readingHeadBytes-1] = 1
 	}
 	return append(b, r.Row...)
@@ -54,7 +55,8 @@ func decodeReading(body []byte, leader base.NodeID) (Reading, error) {
 	}
 	r := Reading{Leader: leader, Revoked: meta.CatalogVersion(binary.BigEndian.Uint64(body[8:])), Era: base.Era(binary.BigEndian.Uint16(body[16:]))}
 	r.provisional = body[readingHeadBytes-1] != 0
-	if r.TS = base.Timestamp(binary.BigEndian.Uint64(body)); r.TS != 0 {
+	r.TS = base.Timestamp(binary.BigEndian.Uint64(body))
+	if r.TS != 0 {
 		r.Row = body[readingHeadBytes:]
 	}
 	return r, nil

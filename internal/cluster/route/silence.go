@@ -51,7 +51,8 @@ func (s *silences) failed(id base.RangeID, began time.Time) {
 func (s *silences) answered(id base.RangeID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if delete(s.of, id); len(s.of) == 0 || time.Since(s.last) > silenceLasts {
+	delete(s.of, id)
+	if len(s.of) == 0 || time.Since(s.last) > silenceLasts {
 		s.of = nil
 		s.recent.Store(false)
 	}

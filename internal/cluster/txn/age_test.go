@@ -34,7 +34,8 @@ func TestAClaimDoesNotLingerForAsLongAsAnOutage(t *testing.T) {
 	var lingers []time.Duration
 	c.network = func(command ranges.Command) Reply {
 		if command.Prepare != nil && command.Key == key(away) {
-			if lingers = append(lingers, command.Prepare.Linger); len(lingers) == 1 {
+			lingers = append(lingers, command.Prepare.Linger)
+			if len(lingers) == 1 {
 				c.now = c.now.Add(900 * time.Millisecond)
 				return Reply{Result: ranges.Result{Status: ranges.Wait}}
 			}

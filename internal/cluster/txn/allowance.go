@@ -41,7 +41,8 @@ func (a *attempt) shareOf(batch []ranges.Write, pendingWrites int) int64 {
 
 // outgrown returns the obstacle of an attempt that needs at least so many bytes, which is more than its allowance.
 func (a *attempt) outgrown(needed int64) error {
-	if a.needed = needed; needed > MaxRowBytes {
+	a.needed = needed
+	if needed > MaxRowBytes {
 		a.failure = errRowsTooLong
 		return a.failure
 	}

@@ -90,7 +90,8 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 			switch {
 			case errors.Is(reply.Err, ErrSwamped):
 				// The attempt's other batches may be what filled the leader's room.
-				if again, swamped = append(again, batches[i]), swamped+1; swamped == len(batches) {
+				again, swamped = append(again, batches[i]), swamped+1
+				if swamped == len(batches) {
 					obstacle = reply.Err
 				}
 			case reply.Err != nil:
@@ -123,13 +124,15 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 		if obstacle == nil && wanting > 0 && a.rowBytes+wanting > a.allowance {
 			return a.outgrown(a.rowBytes + wanting)
 		}
-		if batches = again; obstacle != nil || len(batches) == 0 {
+		batches = again
+		if obstacle != nil || len(batches) == 0 {
 			return obstacle
 		}
 		if untold != nil {
 			a.cluster.Send(ctx, patience, untold...) // the next prepares show whether they have heard
 		}
-		if waited += pause; a.cluster.Sleep(ctx, pause) != nil {
+		waited += pause
+		if a.cluster.Sleep(ctx, pause) != nil {
 			return errContended
 		}
 	}
@@ -141,7 +144,8 @@ func (a *attempt) decide(ctx context.Context, request meta.VerdictRequest) (base
 	for began, doubt := a.cluster.Now(), false; ; doubt = true {
 		verdict, repeated, err := a.cluster.AskVerdict(ctx, request)
 		a.oracleLost.Store(err != nil)
-		switch doubt = doubt || repeated; {
+		doubt = doubt || repeated
+		switch {
 		case err == nil && verdict.TS != 0:
 			a.round = min(a.round, a.since(began)) // the slower may have waited for an election
 			return a.apply(ctx, verdict.TS, !doubt)
@@ -153,7 +157,8 @@ func (a *attempt) decide(ctx context.Context, request meta.VerdictRequest) (base
 			a.withdraw(ctx)
 			return a.retry(err)
 		}
-		if a.end(a.id); a.cluster.Sleep(ctx, retryPause) != nil { // its ranges may reach the meta group when we cannot
+		a.end(a.id)
+		if a.cluster.Sleep(ctx, retryPause) != nil { // its ranges may reach the meta group when we cannot
 			a.doubt = true
 			return a.retry(err)
 		}

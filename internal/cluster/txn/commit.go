@@ -66,7 +66,8 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	var writes []ranges.Write
 	if req.Refusal == nil {
 		var failure *base.Error
-		if writes, failure = fold(req.Ops); failure != nil {
+		writes, failure = fold(req.Ops)
+		if failure != nil {
 			req.Refusal = &Refusal{Err: failure, Final: true}
 		}
 	}

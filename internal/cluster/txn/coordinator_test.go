@@ -146,7 +146,8 @@ func (c *cluster) Arbitrate(_ context.Context, id ranges.TxnID, ts base.Timestam
 }
 
 func (c *cluster) Sleep(_ context.Context, d time.Duration) error {
-	if c.now = c.now.Add(d); c.now > c.deadline {
+	c.now = c.now.Add(d)
+	if c.now > c.deadline {
 		return context.DeadlineExceeded
 	}
 	return nil
@@ -154,7 +155,8 @@ func (c *cluster) Sleep(_ context.Context, d time.Duration) error {
 
 func (c *cluster) Send(_ context.Context, _ time.Duration, commands ...ranges.Command) (replies []Reply) {
 	for _, command := range commands {
-		if command.Now = c.now; c.network != nil {
+		command.Now = c.now
+		if c.network != nil {
 			replies = append(replies, c.network(command))
 		} else {
 			replies = append(replies, c.apply(command))
@@ -180,7 +182,8 @@ func (c *cluster) answer(r *ranges.Range, out statemachine.Outcome) Reply {
 	if out.Reply == nil {
 		out.Watch(func() {})
 		r.Apply(1, statemachine.Encode(nil, &ranges.Command{Key: r.Descriptor().Span.Start, Findings: new(c.meta.Inquire(r.Blockers()))}))
-		if out.Reply = out.Poll(); out.Reply == nil {
+		out.Reply = out.Poll()
+		if out.Reply == nil {
 			return Reply{Err: errLost}
 		}
 	}
@@ -280,7 +283,8 @@ func TestAnAttemptIsRunningUntilItsFirstRoundOfCommitsHasEnded(t *testing.T) {
 	var running []bool
 	c.network = func(command ranges.Command) Reply {
 		if command.Commit != nil && !command.MayPreview() {
-			if running = append(running, c.Running(command.Commit.Txn)); len(running) == 1 {
+			running = append(running, c.Running(command.Commit.Txn))
+			if len(running) == 1 {
 				return Reply{Err: errLost}
 			}
 		}
@@ -571,7 +575,8 @@ func TestATransactionEndsAtOnceWhenItsTableIsPurged(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				c, purged := newCluster(t), false
 				c.network = func(command ranges.Command) Reply {
-					if purged = purged || test.purgedAt(command); purged {
+					purged = purged || test.purgedAt(command)
+					if purged {
 						return Reply{Err: &PurgedError{Table: 1}}
 					}
 					return c.apply(command)

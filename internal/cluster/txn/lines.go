@@ -57,7 +57,8 @@ func (l *lines) leave(p *place) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	line := slices.DeleteFunc(l.byKey[p.Key], func(o *place) bool { return o == p })
-	if l.byKey[p.Key] = line; len(line) == 0 {
+	l.byKey[p.Key] = line
+	if len(line) == 0 {
 		delete(l.byKey, p.Key)
 	}
 }

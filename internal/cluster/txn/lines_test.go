@@ -82,7 +82,8 @@ func TestATransactionThatWaitsForARangeKeepsNoPlaceInALine(t *testing.T) {
 			case command.Key == hot.Key && tries == 0:
 				return conflict(ranges.Die, hot)
 			case command.Key != hot.Key:
-				if tries++; tries > downFrom {
+				tries++
+				if tries > downFrom {
 					places += len(c.lines.byKey[hot.Key])
 				}
 				if tries >= downFrom {

@@ -194,7 +194,8 @@ func (m model) onePhase() {
 	m.when(s.offices[entry][now].proposed, "apply one phase", func(s *state) {
 		o := &s.offices[entry][now]
 		shown, open := s.shown(new(o.inherited()))
-		if o.proposed = false; open == 0 && s.latest(shown) < s.ts[single] && (s.named == now || m.flaw == anyTenure) {
+		o.proposed = false
+		if open == 0 && s.latest(shown) < s.ts[single] && (s.named == now || m.flaw == anyTenure) {
 			o.logged, s.committed = o.logged|1<<single, s.committed|1<<single
 		}
 	})
@@ -230,7 +231,8 @@ func (m model) read(row int) {
 	})
 	m.when(s.at != 0 && (l.stage == confirmed || l.stage == waiting), "look", func(s *state) {
 		l, o := &s.looks[row], &s.offices[row][l.tenure]
-		if m.keep(s, o); s.at < o.horizon {
+		m.keep(s, o)
+		if s.at < o.horizon {
 			return
 		}
 		if l.stage == confirmed {
@@ -276,7 +278,8 @@ func search(planted flaw, row int) (states, complete int, wrong []string) {
 	for i := 0; i < len(visits); i++ {
 		s := visits[i].state
 		if l := s.looks[row]; l.stage == answered {
-			if complete++; l.saw != s.upTo(s.at)&writers[row] {
+			complete++
+			if l.saw != s.upTo(s.at)&writers[row] {
 				for ; i != 0; i = visits[i].from {
 					wrong = slices.Insert(wrong, 0, visits[i].event)
 				}
@@ -296,7 +299,8 @@ func TestNoOrderOfEventsShowsAWrongInstant(t *testing.T) {
 	t.Parallel()
 	for row := range writers {
 		states, complete, wrong := search("", row)
-		if t.Log(states, "states, of which", complete, "have the answer"); wrong != nil || complete == 0 {
+		t.Log(states, "states, of which", complete, "have the answer")
+		if wrong != nil || complete == 0 {
 			t.Error(strings.Join(wrong, "; "))
 		}
 	}
@@ -309,7 +313,8 @@ func TestEachRuleOfAReadAtOneInstantIsNeeded(t *testing.T) {
 		if wrong == nil {
 			_, _, wrong = search(planted, entry)
 		}
-		if t.Log(planted, "-", strings.Join(wrong, "; ")); wrong == nil {
+		t.Log(planted, "-", strings.Join(wrong, "; "))
+		if wrong == nil {
 			t.Errorf("no read goes wrong if %s", planted)
 		}
 	}

@@ -93,7 +93,8 @@ func newBank(deposits int, flaw string) *bank {
 }
 
 func (b *bank) log(c ranges.Command) {
-	if b.leaders[1].log(c); !b.deposed {
+	b.leaders[1].log(c)
+	if !b.deposed {
 		b.leaders[0].log(c)
 	}
 }
@@ -135,7 +136,8 @@ func (b *bank) moves() (all []func()) {
 		when(!d.logged && d.ts != 0, func() { d.logged = true; b.log(ranges.Command{Commit: &ranges.Commit{Txn: id, TS: d.ts}}) })
 		when(d.logged && d.ts != 0 && !d.finished && len(b.deposits) == 2, func() {
 			d.finished = true
-			if b.hear(&meta.VerdictBatch{Finished: []ranges.TxnID{id}}); b.flaw == aLateVerdictRequest {
+			b.hear(&meta.VerdictBatch{Finished: []ranges.TxnID{id}})
+			if b.flaw == aLateVerdictRequest {
 				b.askVerdict(id, true)
 			}
 		})
@@ -147,7 +149,8 @@ func (b *bank) moves() (all []func()) {
 		}
 	}
 	when(b.findings == nil, func() {
-		if b.findings = new(b.meta.Inquire(asked)); b.flaw == silentForgetting {
+		b.findings = new(b.meta.Inquire(asked))
+		if b.flaw == silentForgetting {
 			b.findings.Forgotten = 0
 		}
 	})
@@ -169,7 +172,8 @@ func (b *bank) isWrong() bool {
 		}
 		want, exists := uint64(0), v.TS == 1
 		for i, d := range b.deposits {
-			if exists = exists || d.ts == v.TS; d.ts != 0 && d.ts <= v.TS && (!d.late || l.Range == b.leaders[1].Range || b.flaw == aLateGlance) {
+			exists = exists || d.ts == v.TS
+			if d.ts != 0 && d.ts <= v.TS && (!d.late || l.Range == b.leaders[1].Range || b.flaw == aLateGlance) {
 				want += 1 << i
 			}
 		}

@@ -29,7 +29,8 @@ func Seal(ctx context.Context, cluster Cluster, ts base.Timestamp, tables []base
 	for i, table := range tables {
 		// Both halves of a range that split after it was ready report the same section.
 		slices.SortFunc(sections[i], func(a, b base.Extent) int { return cmp.Compare(a.Span.Start, b.Span.Start) })
-		if sections[i] = slices.Compact(sections[i]); !base.Tile(sections[i], base.TableSpan(table)) {
+		sections[i] = slices.Compact(sections[i])
+		if !base.Tile(sections[i], base.TableSpan(table)) {
 			return nil, fmt.Errorf("the sections at %s do not tile table %d", ts, table)
 		}
 	}

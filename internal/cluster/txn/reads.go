@@ -91,7 +91,8 @@ func walk(ctx context.Context, from Leaders, left ranges.Query, mostStale int) (
 		}
 		switch queryResult := queryResults[0]; {
 		case queryResult.Status == ranges.Stale:
-			if mostStale--; mostStale == 0 {
+			mostStale--
+			if mostStale == 0 {
 				return nil, rest, errStale
 			}
 			stale, left.Span, crossed = errStale, beyond, crossed+1

@@ -95,7 +95,8 @@ func TestAnOldJointAttemptIsSettledByItsVotes(t *testing.T) {
 		c := newCluster(t)
 		id := c.begin()
 		for i, op := range transfer {
-			if c.prepare(ranges.Prepare{Txn: id, Anchor: key(anchor), Joint: true}, op); i < votes {
+			c.prepare(ranges.Prepare{Txn: id, Anchor: key(anchor), Joint: true}, op)
+			if i < votes {
 				c.Post(ranges.Command{Key: op.Key, Vote: &ranges.Vote{Txn: id, TS: 5}})
 			}
 		}

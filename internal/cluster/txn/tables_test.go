@@ -145,7 +145,8 @@ func TestTablesAgreeWithoutTheirCoordinatorOrEachOther(t *testing.T) {
 		c.metaDown = func() bool { return !settling && lifetime < 0 || random.IntN(8) == 0 }
 		c.drop = func(ranges.Command) bool {
 			if !settling {
-				if lifetime--; random.IntN(8) == 0 {
+				lifetime--
+				if random.IntN(8) == 0 {
 					deadline := c.deadline
 					settling = true
 					c.settleIn(c.tables[random.IntN(3)])
@@ -161,7 +162,8 @@ func TestTablesAgreeWithoutTheirCoordinatorOrEachOther(t *testing.T) {
 		for _, up := range [][]int{order[:healthy], order} {
 			c.metaDown, c.drop = nil, func(command ranges.Command) bool { return !slices.Contains(up, int(command.Key.Table()-1)) }
 			for _, i := range up {
-				if c.settleIn(c.tables[i]); i == order[0] {
+				c.settleIn(c.tables[i])
+				if i == order[0] {
 					committed = c.has(c.ops[i])
 				}
 				if c.tables[i].Report().InFlight || c.has(c.ops[i]) != committed {

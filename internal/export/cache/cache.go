@@ -212,7 +212,8 @@ func (c *Cache) Add(ctx context.Context, req piece.Request, res piece.Result, b 
 		e, err = newEntry(req, res, b, old, end)
 	}
 	if err == nil {
-		if e.file = file; old != nil || !c.hold(file, b) {
+		e.file = file
+		if old != nil || !c.hold(file, b) {
 			err = file.write(ctx, end, b, c.disk)
 		}
 	}
@@ -242,7 +243,8 @@ func (c *Cache) insert(e *Entry) (unused []*cacheFile) {
 		unused = c.forget(nil, c.pieces[e.piece][i])
 	}
 	c.pieces[e.piece] = slices.Insert(c.pieces[e.piece], i, e)
-	if c.recent.Add(e, time.Now()); c.recent.Len() > c.mostEntries {
+	c.recent.Add(e, time.Now())
+	if c.recent.Len() > c.mostEntries {
 		oldest, _, _ := c.recent.GetOldest()
 		unused = c.forget(unused, oldest)
 	}
@@ -275,7 +277,8 @@ func (c *Cache) forget(unused []*cacheFile, e *Entry) []*cacheFile {
 }
 
 func (c *Cache) letGo(unused []*cacheFile, file *cacheFile) []*cacheFile {
-	if file.users--; file.users > 0 {
+	file.users--
+	if file.users > 0 {
 		return unused
 	}
 	c.bytes -= file.bytes

@@ -67,7 +67,8 @@ func TestSharedPieceOutlastsItsPlaceInMemory(t *testing.T) {
 	hot, buffers, e := must.Get(newHotSet(memory.Scale{})), piece.NewPool(2), new(Entry)
 	first, second := buffers.TryGet(), buffers.TryGet()
 	first.Frames = piece.Frames("a piece")
-	if hot.keep(e, first, 0); !hot.lend(e, second) {
+	hot.keep(e, first, 0)
+	if !hot.lend(e, second) {
 		t.Fatal("the piece was not kept")
 	}
 	first.Release()
@@ -121,9 +122,11 @@ func BenchmarkPrune(b *testing.B) {
 	for b.Loop() {
 		walked, began := 0, time.Now()
 		c.Retain(func(Info) bool {
-			if walked++; walked == 1 {
+			walked++
+			switch walked {
+			case 1:
 				began = time.Now()
-			} else if walked == (walkStep+39)/40*40 { // a step ends with the piece in which it reaches walkStep
+			case (walkStep + 39) / 40 * 40: // a step ends with the piece in which it reaches walkStep
 				holds, walked = append(holds, time.Since(began)), 0
 			}
 			return true
@@ -147,7 +150,8 @@ func TestPruningLetsGoOfTheLockBetweenSteps(t *testing.T) {
 	// Files are removed only while the lock is free, so the walk sees them go as it proceeds.
 	walked, left := 0, 0
 	c.Retain(func(Info) bool {
-		if walked++; walked == pieces {
+		walked++
+		if walked == pieces {
 			left = len(must.Get(filepath.Glob(c.prefix + "*")))
 		}
 		return false

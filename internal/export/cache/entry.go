@@ -63,7 +63,8 @@ func newEntry(req piece.Request, res piece.Result, b *piece.Buffer, old *Entry, 
 	}
 	if req.Offer.Room > 0 {
 		stack := patch.Shape{Base: old.holds.Shape.Base, Total: old.holds.Shape.Total + res.Holds.Shape.Total, Sum: e.index.Sum}
-		if e.layout = slices.Clone(old.layout).Append(frames); stack.Patched() {
+		e.layout = slices.Clone(old.layout).Append(frames)
+		if stack.Patched() {
 			e.holds.Shape, e.holds.Oldest = stack, min(old.holds.Oldest, req.TS)
 		}
 		e.holds.Tag = piece.Tag{Bytes: e.layout.Len(), Sum: b.Frames.Sum(old.holds.Tag.Sum)}

@@ -63,7 +63,8 @@ func (c *Cache) Obtain(ctx context.Context, fill FillFunc, req piece.Request, b 
 		if err != nil {
 			return Obtained{}, err
 		}
-		if e = c.exact(req); inBuffer != nil && e != nil && leaveCached {
+		e = c.exact(req)
+		if inBuffer != nil && e != nil && leaveCached {
 			return Obtained{e.holds, e, c}, nil
 		} else if inBuffer != nil {
 			return Obtained{Holds: *inBuffer}, nil

@@ -51,7 +51,8 @@ func (c *Cache) SetLimit(bytes int64) {
 		for dropped = 0; dropped < walkStep && c.bytes > bytes && c.recent.Len() > 0; dropped++ {
 			unused = c.evict(unused)
 		}
-		if c.limit = bytes; dropped == walkStep {
+		c.limit = bytes
+		if dropped == walkStep {
 			c.limit = max(bytes, c.bytes)
 		}
 		c.mu.Unlock()
@@ -75,7 +76,8 @@ func (c *Cache) dropIf(drop func(*Entry) bool) {
 	c.mu.Lock()
 	for id, entries := range c.pieces { // a map may be changed between two turns of a loop over it
 		walked += len(entries)
-		if unused = c.forgetIf(unused, id, drop); walked >= walkStep {
+		unused = c.forgetIf(unused, id, drop)
+		if walked >= walkStep {
 			c.mu.Unlock()
 			c.remove(unused)
 			runtime.Gosched() // or this goroutine would take the lock again before one that waits for it

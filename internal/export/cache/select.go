@@ -24,7 +24,8 @@ func (c *Cache) Select(ctx context.Context, req piece.Request, known piece.Tag, 
 			err = piece.ErrDamaged
 		}
 	}
-	if b.Frames = b.Frames[:0]; err == nil {
+	b.Frames = b.Frames[:0]
+	if err == nil {
 		var chosen patch.Layout
 		if chosen, err = pick(index); err != nil || len(chosen) == 0 {
 			return true, err

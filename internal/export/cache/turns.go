@@ -41,7 +41,8 @@ func (t *turns) await(ctx context.Context, id piece.ID) (done func(), err error)
 	leave := func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if f.count--; f.count == 0 {
+		f.count--
+		if f.count == 0 {
 			delete(t.byPiece, id)
 		}
 	}

@@ -48,7 +48,8 @@ func (g *Governor) Store(ctx context.Context, consumer governor.Consumer, cost t
 func (g *Governor) Send(_ context.Context, consumer governor.Consumer, bytes int64, write func(from, to int64) error) (err error) {
 	g.Consumer.Store(&consumer)
 	for from, to := int64(0), int64(0); from < bytes && err == nil; from = to {
-		if to = min(from+governor.MaxWrite, bytes); g.NarrowLink.Load() {
+		to = min(from+governor.MaxWrite, bytes)
+		if g.NarrowLink.Load() {
 			to = min(from+8<<10, bytes)
 		}
 		g.Sends.Add(1)

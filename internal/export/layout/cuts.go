@@ -92,7 +92,8 @@ func (j *Joiner) halve() {
 	old := j.extents
 	j.extents, j.size, j.least = nil, 0, 2*j.least
 	for i, e := range old {
-		if e.Span.End = j.span.End; i%2 == 0 {
+		e.Span.End = j.span.End
+		if i%2 == 0 {
 			j.begin(e)
 		} else {
 			j.extents[i/2].Totals.Add(e.Totals)

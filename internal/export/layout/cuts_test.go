@@ -19,7 +19,8 @@ func measure(rows, rowsPerSection int, rowBytes int64, checksum func() uint64) (
 	for i := range rows {
 		row := base.Totals{Rows: 1, In: [2]base.Size{{Bytes: rowBytes, Checksum: checksum()}}}
 		section = AddRow(section, row, func() base.Key { return base.RowKey(1, binary.BigEndian.AppendUint32(nil, uint32(i))) })
-		if all.Totals.Add(row); (i+1)%rowsPerSection == 0 || i == rows-1 {
+		all.Totals.Add(row)
+		if (i+1)%rowsPerSection == 0 || i == rows-1 {
 			runs, section = append(runs, section...), nil
 		}
 	}

@@ -144,7 +144,8 @@ func (p *Pacer) NewMeter(w Work) Meter { return Meter{pacer: p, work: w} }
 
 // Add accounts for more work, and waits if that completes a slice.
 func (m *Meter) Add(ctx context.Context, bytes int) error {
-	if m.unpaced += bytes; m.unpaced >= meterSlice {
+	m.unpaced += bytes
+	if m.unpaced >= meterSlice {
 		bytes, m.unpaced = m.unpaced, 0
 		return m.pacer.Wait(ctx, m.work, bytes)
 	}

@@ -142,7 +142,8 @@ func (f Frames) Append(plainLen int, pack func(dst []byte) []byte) Frames {
 func (c *Codec) AppendText(dst []byte, f Frames, plainLen int64, blocks *columns.Decoder) (_ []byte, err error) {
 	for f.beginsWhole() {
 		frame, n, rest := f.Cut()
-		switch f, plainLen = rest, plainLen-n; {
+		f, plainLen = rest, plainLen-n
+		switch {
 		case plainLen < 0 || len(frame) == 0:
 			return nil, ErrDamaged
 		case frame[0] == columns.Mark:

@@ -46,7 +46,8 @@ func FuzzFrames(f *testing.F) {
 		if whole[:at].Check(size) == nil {
 			t.Fatalf("the first %d bytes passed for all %d", at, len(whole))
 		}
-		if whole[at] ^= flip; whole.Check(size) == nil {
+		whole[at] ^= flip
+		if whole.Check(size) == nil {
 			t.Fatalf("a change to byte %d went unnoticed", at)
 		}
 	})

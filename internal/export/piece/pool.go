@@ -71,7 +71,8 @@ func (b *Buffer) Release() {
 // Recycle gives back the memory of a buffer that came from no pool.
 func (b *Buffer) Recycle() {
 	SpareFrames.Put(b.Rows)
-	if SpareIndexes.Put(b.Index); b.shared != nil {
+	SpareIndexes.Put(b.Index)
+	if b.shared != nil {
 		b.shared.LetGo()
 	} else {
 		SpareFrames.Put(b.Frames)

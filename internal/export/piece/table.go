@@ -35,7 +35,8 @@ func (e Entry) appendLine(dst []byte) []byte {
 	if e.TextHash != (digest.Hash{}) {
 		check = "#" + e.TextHash.String()
 	}
-	if dst = fmt.Appendf(dst, "%d %s %s", e.Offset, e.Tag, check); e.Shape.Patched() {
+	dst = fmt.Appendf(dst, "%d %s %s", e.Offset, e.Tag, check)
+	if e.Shape.Patched() {
 		dst = fmt.Appendf(dst, " %s", e.Shape)
 	}
 	return append(dst, '\n')
@@ -78,7 +79,8 @@ func parseEntry(line string) (e Entry, ok bool) {
 	if hash, ok := strings.CutPrefix(fields[2], "#"); ok {
 		e.TextHash = digest.Parse(hash)
 	}
-	if e.Digest = digest.Parse(fields[2]); fields[3] != "" {
+	e.Digest = digest.Parse(fields[2])
+	if fields[3] != "" {
 		e.Shape, _ = patch.ParseShape(fields[3])
 	}
 	return e, e.Offset >= 0 && e.Tag.Bytes > 0 && string(e.appendLine(nil)) == line

@@ -57,7 +57,8 @@ func (r *job) changes(ctx context.Context, old *indexCursor) ([]piece.Change, er
 func (r *job) lookUp(ctx context.Context, room int64) (changes []piece.Change, err error) {
 	err = r.rows.LookUp(r.req.Offer.Written, r.req.Offer.TS, func(key base.Key, row schema.Row) error {
 		c := r.changeTo([]byte(key[len(r.prefix):]), row)
-		if changes, room = append(changes, c), room-c.Size(); room < 0 {
+		changes, room = append(changes, c), room-c.Size()
+		if room < 0 {
 			return errAfresh
 		}
 		return r.scanned(ctx, lookUpCost*len(row))
@@ -103,7 +104,8 @@ func (r *job) compare(ctx context.Context, old *indexCursor) (changes []piece.Ch
 
 // scanned paces the search for changes, a slice at a time.
 func (r *job) scanned(ctx context.Context, bytes int) error {
-	if r.unpaced += bytes; r.unpaced < piece.SliceBytes {
+	r.unpaced += bytes
+	if r.unpaced < piece.SliceBytes {
 		return nil
 	}
 	bytes, r.unpaced = r.unpaced, 0

@@ -87,7 +87,8 @@ func (b *openBlock) noteBatch(ctx context.Context) error {
 
 func (b *openBlock) pace(ctx context.Context) error {
 	bytes := b.textBytes - b.paced
-	if b.paced = b.textBytes; b.done.Size.Bytes > b.req.Want.Size.Bytes {
+	b.paced = b.textBytes
+	if b.done.Size.Bytes > b.req.Want.Size.Bytes {
 		return errSurplus
 	}
 	return b.pacer.Wait(ctx, pace.Formatting, bytes)

@@ -57,7 +57,8 @@ func (n *Renderer) Encode(
 		if left == req.Want.Rows {
 			made.First = keyOf(row)
 		}
-		if left--; left == 0 {
+		left--
+		if left == 0 {
 			made.Last = keyOf(row)
 		} else if left < 0 {
 			return errSurplus
@@ -112,7 +113,8 @@ func (w *zstdWriter) begin(table *schema.Table, f base.Format, withHeader bool) 
 	}
 	w.table, w.format = table, f
 	w.out.Reset()
-	if w.encoder.Reset(&w.out); withHeader {
+	w.encoder.Reset(&w.out)
+	if withHeader {
 		_, err = w.encoder.Write(table.Header(f))
 	}
 	return err

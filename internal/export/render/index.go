@@ -27,7 +27,8 @@ var errBadIndex = errors.New("a piece's index is damaged")
 // appendEntry adds a row that does not end a block.
 func appendEntry(index, key, text []byte, size base.Size, compared bool) []byte {
 	head, hash := len(index), digest.OfRow(text)
-	if index = append(append(binary.AppendUvarint(index, uint64(len(key))<<1), key...), hash[:]...); compared {
+	index = append(append(binary.AppendUvarint(index, uint64(len(key))<<1), key...), hash[:]...)
+	if compared {
 		index[head] |= 1
 		index = binary.LittleEndian.AppendUint32(index, delta.RowHashFrom(text, hash))
 	}
@@ -69,7 +70,8 @@ func (c *indexCursor) rewind() { c.at = 0 }
 // key returns the next row's key, if there is one. It lasts until the cursor is closed.
 func (c *indexCursor) key() (key []byte, ok bool) {
 	keyLen, at := varint(c.entries, c.at)
-	if keyLen >>= 1; at > len(c.entries) || keyLen > uint64(len(c.entries)-at) {
+	keyLen >>= 1
+	if at > len(c.entries) || keyLen > uint64(len(c.entries)-at) {
 		return nil, false
 	}
 	return c.entries[at:][:keyLen], true
@@ -132,7 +134,8 @@ func DigestOf(stack []byte, baseLen int64) (_ digest.Hash, err error) {
 		head, keyAt := varint(entries, at)
 		hashAt, hashesEnd := afterHead(entries, head, keyAt)
 		_, lowAt := varint(entries, hashesEnd)
-		if at = entryEnd(entries, lowAt); at > len(entries) {
+		at = entryEnd(entries, lowAt)
+		if at > len(entries) {
 			return digest.Hash{}, errBadIndex
 		}
 		rows.Add(digest.Hash(entries[hashAt:]))
@@ -157,7 +160,8 @@ func entryEnd(b []byte, lowAt int) int {
 // Unlike the standard library's, it is inlined.
 func varint(b []byte, at int) (n uint64, end int) {
 	for shift := uint(0); at < len(b); at, shift = at+1, shift+7 {
-		if n |= uint64(b[at]&0x7f) << (shift & 63); b[at] < 0x80 {
+		n |= uint64(b[at]&0x7f) << (shift & 63)
+		if b[at] < 0x80 {
 			break
 		}
 	}

@@ -24,7 +24,8 @@ func Summarize(span base.Span, index []byte, shape patch.Shape, rows int64) (s d
 		head, keyAt := varint(b, at)
 		keyEnd, hashesEnd := afterHead(b, head, keyAt)
 		textLen, lowAt := varint(b, hashesEnd)
-		if at = entryEnd(b, lowAt); at > len(b) || head&1 == 0 {
+		at = entryEnd(b, lowAt)
+		if at > len(b) || head&1 == 0 {
 			return s, errBadIndex
 		}
 		last, end = b[keyAt:keyEnd], end+int(textLen)

@@ -62,7 +62,8 @@ func (r *job) packLines(ctx context.Context, encoder *columns.Encoder, lines [][
 			break
 		}
 		encoder.Add(row)
-		switch text = append(text, lines[i]...); {
+		text = append(text, lines[i]...)
+		switch {
 		case len(text) >= columnBlockBytes || i == len(lines)-1:
 			var hasher digest.TextHasher
 			hasher.Add(text)
@@ -151,7 +152,8 @@ func (c *textCheck) verify(d *columns.Decoder, block []byte, textBytes int, give
 func (r *job) packBlock(ctx context.Context, textBytes int, sample []byte, check *textCheck, block appendBlock) (err error) {
 	unpaced := 0
 	worked := func(bytes int) {
-		if unpaced += bytes; unpaced >= BlockBytes && err == nil {
+		unpaced += bytes
+		if unpaced >= BlockBytes && err == nil {
 			err, unpaced = r.pacer.Charge(ctx, pace.Rendering, int64(unpaced)), 0
 		} else {
 			r.pacer.GiveWay()
@@ -181,7 +183,8 @@ func (r *job) packBlock(ctx context.Context, textBytes int, sample []byte, check
 	if sample == nil && textBytes <= piece.SliceBytes || 4*(end-start)*len(sample) > 3*compress(sample)*textBytes {
 		text, failure := decoder.AppendText(piece.SpareFrames.Grow(nil, 0), packed, textBytes)
 		defer piece.SpareFrames.Put(text)
-		if worked(len(text) / 4); failure == nil && compress(text) < end-start {
+		worked(len(text) / 4)
+		if failure == nil && compress(text) < end-start {
 			frames = slices.Delete(frames, start, end)
 			end = len(frames)
 		}

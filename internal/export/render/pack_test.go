@@ -40,7 +40,8 @@ func TestRowsThatCannotBePackedAreSentAsText(t *testing.T) {
 			n, blocks, log := newRenderer(t), 0, new(bytes.Buffer)
 			n.log = slog.New(slog.NewTextHandler(log, nil))
 			n.spoil = func(block appendBlock) appendBlock {
-				if blocks++; blocks == 1 { // so that there is something to take back
+				blocks++
+				if blocks == 1 { // so that there is something to take back
 					return block
 				}
 				return func(dst []byte, worked func(int)) []byte { return fault(block(dst, worked)) }

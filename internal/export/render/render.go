@@ -123,7 +123,8 @@ func (n *Renderer) LineFor(bytes int64) *wait.Line {
 func (n *Renderer) inSlot(ctx context.Context, line *wait.Line, render func() (piece.Result, error)) (piece.Result, error) {
 	resume := pace.Waiting(ctx)
 	leave, err := line.Enter(ctx)
-	if resume(); err != nil {
+	resume()
+	if err != nil {
 		return piece.Result{}, err
 	}
 	defer leave()
@@ -173,7 +174,8 @@ func (r *job) run(ctx context.Context, rows Rows) (res piece.Result, err error) 
 			return r.finish(res, rows.Span().End), err
 		}
 	}
-	if rewind(); r.req.Stored {
+	rewind()
+	if r.req.Stored {
 		return r.copyRows(ctx)
 	}
 	r.out.Frames, r.out.Index = piece.SpareFrames.Grow(r.out.Frames, 0), piece.SpareIndexes.Grow(r.out.Index, 0)
@@ -233,7 +235,8 @@ func (r *job) finish(res piece.Result, end base.Key) piece.Result {
 // render adds the rows of a span as text. A block ends with the row that takes it to cutAt bytes.
 func (r *job) render(ctx context.Context, span base.Span, cutAt int) error {
 	err := r.scan(ctx, span, r.done.Rows, func(_ base.Timestamp, row schema.Row) error {
-		if r.addRow(row); len(r.text) < cutAt {
+		r.addRow(row)
+		if len(r.text) < cutAt {
 			return nil
 		}
 		return r.endBlock(ctx)

@@ -23,7 +23,8 @@ func (r *job) scan(ctx context.Context, span base.Span, had int64, yield func(ba
 		return nil
 	}
 	passed := func(bytes int) error {
-		if unpaced += bytes + passedRowBytes; unpaced < piece.SliceBytes {
+		unpaced += bytes + passedRowBytes
+		if unpaced < piece.SliceBytes {
 			return nil
 		}
 		bytes, unpaced = unpaced, 0
@@ -31,7 +32,8 @@ func (r *job) scan(ctx context.Context, span base.Span, had int64, yield func(ba
 	}
 	err := r.rows.Scan(span, passed, func(written base.Timestamp, row schema.Row) error {
 		err := yield(written, row)
-		if left--; err == nil && left == 0 {
+		left--
+		if err == nil && left == 0 {
 			return errLastRow
 		}
 		return err

@@ -72,7 +72,8 @@ func (w *versionWriter) lookUpLater(ctx context.Context) (complete bool, _ error
 	}
 	slices.Sort(keys)
 	missing := w.req.Gain + int64(len(w.replaced))
-	if keys = slices.Compact(keys); len(keys) > most || int64(len(keys)) < missing {
+	keys = slices.Compact(keys)
+	if len(keys) > most || int64(len(keys)) < missing {
 		return false, nil
 	}
 	err := w.rows.LookUp(keys, w.req.Since, func(_ base.Key, row schema.Row) error {
@@ -89,7 +90,8 @@ func (w *versionWriter) lookUpLater(ctx context.Context) (complete bool, _ error
 func (w *versionWriter) scanLater(ctx context.Context) error {
 	comparing := w.pacer.NewMeter(pace.Comparing)
 	err := w.scan(ctx, w.rows.Span(), 0, func(written base.Timestamp, row schema.Row) error {
-		if w.done.Rows++; written > w.req.Since {
+		w.done.Rows++
+		if written > w.req.Since {
 			return w.addLater(ctx, row)
 		}
 		return comparing.Add(ctx, len(row))

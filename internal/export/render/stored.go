@@ -22,7 +22,8 @@ func (r *job) copyRows(ctx context.Context) (piece.Result, error) {
 	paced := 0
 	count := func() error {
 		bytes := len(r.out.Rows) - paced
-		if paced += bytes; int64(paced) > r.req.MaxRowBytes() {
+		paced += bytes
+		if int64(paced) > r.req.MaxRowBytes() {
 			return errSurplus
 		}
 		return r.pacer.Wait(ctx, pace.Scanning, bytes)
@@ -48,7 +49,8 @@ func (r *job) copyRows(ctx context.Context) (piece.Result, error) {
 func (n *Renderer) EachRow(ctx context.Context, table *schema.Table, req piece.Request, yield func(base.Timestamp, schema.Row) error) (res piece.Result, err error) {
 	scanning, room := n.pacer.NewMeter(pace.Scanning), req.MaxRowBytes()
 	take := func(version base.Timestamp, row schema.Row) error {
-		if room -= int64(len(row)); room < 0 {
+		room -= int64(len(row))
+		if room < 0 {
 			return errSurplus
 		} else if err := scanning.Add(ctx, len(row)); err != nil {
 			return err

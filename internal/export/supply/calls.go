@@ -54,7 +54,8 @@ func (c *callLimits) enter(ctx context.Context, kind callKind) (leave func(), _ 
 		slot.leave()
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if line.users--; line.users == 0 {
+		line.users--
+		if line.users == 0 {
 			delete(c.lines, kind)
 		}
 	}

@@ -37,7 +37,8 @@ func (s *Supplier) changedBatches(ctx context.Context, req piece.Request, recipe
 // those are the ones that the write path has counted. After a change of columns they are the ones that both instants have.
 func (r *Recipe) checkedColumns(st *stretch, instant int) (_ *schema.Selection, counted bool, _ error) {
 	var both schema.Slice
-	if counted = st.isCountedAt(r.Source().Revision()); !counted {
+	counted = st.isCountedAt(r.Source().Revision())
+	if !counted {
 		was, now := r.tables[earlier], r.tables[later]
 		for i, c := range now.Definition().Columns {
 			if j, ok := was.Column(c.Name); ok && was.Place(j) == now.Place(i) {
@@ -135,7 +136,8 @@ type changeMerger struct {
 // add takes the next version, which must stay valid until the next call.
 func (n *changeMerger) add(row schema.Row) error {
 	v := render.Version(row)
-	if n.key = n.filter.Source().AppendKey(n.key[:0], v.Row()); !bytes.Equal(n.key, n.wasKey) {
+	n.key = n.filter.Source().AppendKey(n.key[:0], v.Row())
+	if !bytes.Equal(n.key, n.wasKey) {
 		if err := n.finishKey(nil); err != nil {
 			return err
 		}
@@ -149,7 +151,8 @@ func (n *changeMerger) add(row schema.Row) error {
 
 // finishKey yields a key's change, if it has one. now is nil if the slice has no such row at the later instant.
 func (n *changeMerger) finishKey(now schema.Row) error {
-	if n.change, n.was = n.filter.AppendChange(n.change[:0], n.was, now), nil; len(n.change) == 0 {
+	n.change, n.was = n.filter.AppendChange(n.change[:0], n.was, now), nil
+	if len(n.change) == 0 {
 		return nil
 	}
 	return n.yield(n.change)

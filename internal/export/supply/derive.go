@@ -51,13 +51,15 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 		res, err = s.deriveIn(ctx, req, &at, true, b)
 	}
 	for last, measured := res, int64(0); err == nil && last.End == req.Span.End && len(res.Further) < len(req.Further); {
-		if measured += piece.TextBytes(last.Measured); measured+int64(len(b.Rows)) > FurtherBytes {
+		measured += piece.TextBytes(last.Measured)
+		if measured+int64(len(b.Rows)) > FurtherBytes {
 			break
 		}
 		had := len(b.Rows)
 		req.Span = req.Further[len(res.Further)]
 		req.From = req.Span.Start
-		if last, _ = s.deriveIn(ctx, req, &at, false, b); last.End == req.Span.End {
+		last, _ = s.deriveIn(ctx, req, &at, false, b)
+		if last.End == req.Span.End {
 			res.Further = append(res.Further, piece.Further{RowSize: len(b.Rows) - had, Measured: last.Measured})
 		} else {
 			b.Rows = b.Rows[:had] // the asker gets any error when it asks again
@@ -95,7 +97,8 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, at *desk, ma
 	table, measuring := recipe.Table(), s.pacer.NewMeter(pace.Measuring)
 	var to taker
 	to.row = func(row schema.Row) error {
-		if b.Rows = append(binary.AppendUvarint(b.Rows, uint64(len(row))), row...); int64(len(b.Rows)) > req.MaxRowBytes() {
+		b.Rows = append(binary.AppendUvarint(b.Rows, uint64(len(row))), row...)
+		if int64(len(b.Rows)) > req.MaxRowBytes() {
 			return errSurplus
 		}
 		return nil

@@ -54,7 +54,8 @@ func (s *Supplier) describe(ctx context.Context, req piece.Request, _ *piece.Buf
 			return err
 		}
 		id, known := partID{req.Piece(), req.TS}, false
-		if res.Encoded, known = s.descriptions.Get(id); known {
+		res.Encoded, known = s.descriptions.Get(id)
+		if known {
 			return nil
 		}
 		if res.Encoded, err = s.makePart(ctx, req, whole); err == nil {
@@ -104,7 +105,8 @@ func (s *Supplier) makePart(ctx context.Context, req piece.Request, whole *piece
 		maker = func() meta.Node { return s.SectionHome(req.Span) }
 	}
 	got, err := s.askInTurn(ctx, maker, func(node meta.Node) (got derived, err error) {
-		if whole.Frames = whole.Frames[:0]; node.ID == s.source.Self() {
+		whole.Frames = whole.Frames[:0]
+		if node.ID == s.source.Self() {
 			got.Result, err = s.encode(ctx, req, whole)
 		} else {
 			got.Result, err = s.peers.call(ctx, node, encodePath, req, whole)
@@ -118,7 +120,8 @@ func (s *Supplier) makePart(ctx context.Context, req piece.Request, whole *piece
 	chunks, wanted := whole.Frames.Chunks(), req.Part.Chunk
 	req.Part.SHA256 = got.Encoded.SHA256
 	for back := range chunks {
-		if req.Part.Chunk = (wanted + len(chunks) - 1 - back) % len(chunks); s.cache.Has(req) {
+		req.Part.Chunk = (wanted + len(chunks) - 1 - back) % len(chunks)
+		if s.cache.Has(req) {
 			continue
 		}
 		b := &piece.Buffer{Frames: append(piece.SpareFrames.Grow(nil, 0), chunks[req.Part.Chunk]...)}

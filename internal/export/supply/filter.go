@@ -106,7 +106,8 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 	known, _ := s.directories.Get(id)
 	pick := func(directory []byte) (patch.Layout, error) {
 		if directory != nil {
-			if known = sorted.ReadDirectory(directory); len(directory) <= keptDirectoryBytes {
+			known = sorted.ReadDirectory(directory)
+			if len(directory) <= keptDirectoryBytes {
 				s.directories.Add(id, known)
 			}
 		}

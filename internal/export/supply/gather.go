@@ -93,7 +93,8 @@ func (s *Supplier) renderMeasured(ctx context.Context, req piece.Request, b *pie
 	}
 	got, err := s.askInTurn(ctx, best, func(node meta.Node) (got derived, err error) {
 		rewind()
-		if maker = node.ID; maker == s.source.Self() {
+		maker = node.ID
+		if maker == s.source.Self() {
 			got.Result, err = s.renderGathered(ctx, req, b)
 		} else {
 			got.Result, err = s.peers.call(ctx, node, gatherPath, req, b)
@@ -202,7 +203,8 @@ func withRoom(rows []byte, bytes int) []byte {
 	if len(rows)+bytes <= cap(rows) {
 		return rows
 	}
-	if bytes = max(bytes, len(rows)); len(rows)+bytes > fewRowBytes && cap(rows) <= fewRowBytes {
+	bytes = max(bytes, len(rows))
+	if len(rows)+bytes > fewRowBytes && cap(rows) <= fewRowBytes {
 		return append(piece.SpareFrames.Grow(nil, int64(len(rows)+bytes)), rows...)
 	}
 	return slices.Grow(rows, bytes)

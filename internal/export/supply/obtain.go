@@ -107,7 +107,8 @@ func (s *Supplier) fill(ctx context.Context, req piece.Request, b *piece.Buffer)
 	got, err := s.assemble(ctx, req, b)
 	if err == nil && got.Edited {
 		added := s.cache.Add(ctx, req, got, b, old)
-		if rewind(); added {
+		rewind()
+		if added {
 			s.metrics.Reused.Add(float64(max(0, req.Want.Size.Bytes-got.Holds.Shape.Total)))
 			return nil, nil
 		}
@@ -136,7 +137,8 @@ func (s *Supplier) assemble(ctx context.Context, req piece.Request, b *piece.Buf
 		whole.Tally.Add(part.Tally)
 		whole.Holds = piece.PlainContents(req.TS, whole.Holds.Shape.Total+part.Holds.Shape.Total)
 		whole.Edited, whole.Edits = part.Edited, part.Edits // an edit is the only part
-		if renderers = append(renderers, node); len(renderers) == 1 {
+		renderers = append(renderers, node)
+		if len(renderers) == 1 {
 			whole.Holds.TextHash = part.Holds.TextHash
 		}
 		req.From, req.Done, req.Offer = part.End, whole.Tally, piece.Offer{}

@@ -185,7 +185,8 @@ func (s *Supplier) peerHandler(buffers *piece.Pool, produce producer) http.Handl
 			defer s.keepAlive(out)()
 			resume := pace.Waiting(ctx)
 			b, err = buffers.Get(ctx)
-			if resume(); err == nil {
+			resume()
+			if err == nil {
 				res, err = produce(ctx, req, b)
 			}
 			for i := 0; i < len(res.Changes) && err == nil; i++ {
@@ -193,7 +194,8 @@ func (s *Supplier) peerHandler(buffers *piece.Pool, produce producer) http.Handl
 			}
 			return res, err
 		})
-		if s.logPanic(err); err != nil {
+		s.logPanic(err)
+		if err != nil {
 			res = piece.Result{Failure: err.Error()}
 		}
 		if writeAnswer(out, res, b, func(payload []byte) error { return s.sendToPeer(ctx, out, payload) }) != nil {

@@ -55,7 +55,8 @@ func (s *Supplier) Recipe(v *meta.View, id base.RecipeID) (*Recipe, error) {
 
 func newRecipe(id base.RecipeID, table base.TableID, selection *schema.Selection, since base.Timestamp) *Recipe {
 	r := &Recipe{Selection: selection, ID: id, Keys: base.TableSpan(table), since: since, keys: selection.KeySpans(table)}
-	if r.order, r.sortKeys = selection.Order(); len(r.keys) > 0 {
+	r.order, r.sortKeys = selection.Order()
+	if len(r.keys) > 0 {
 		r.Keys.Start = r.keys[0].Start
 	}
 	r.orderName = fmt.Sprint(r.order, since)

@@ -53,7 +53,8 @@ func (s *Supplier) sortAhead(ctx context.Context, req piece.Request) {
 		if i > first && (!recipe.mayHave(section) || s.SectionHome(section.Span).ID != s.source.Self()) {
 			continue
 		}
-		if room -= section.Totals.In[base.CSV].Bytes; room >= 0 {
+		room -= section.Totals.In[base.CSV].Bytes
+		if room >= 0 {
 			s.startSorting(ctx, req.TS, recipe, section.Span)
 			begun++
 			continue

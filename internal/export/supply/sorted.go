@@ -104,7 +104,8 @@ func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, 
 			return nil, err
 		}
 		s.cache.Add(ctx, whole, piece.Result{Holds: piece.PlainContents(ts, b.Frames.PlainLen())}, b, nil)
-		if made(b); lane == s.sorting.fetched {
+		made(b)
+		if lane == s.sorting.fetched {
 			s.notePlaces(id, from)
 		}
 		return nil, nil
@@ -234,7 +235,8 @@ type rangeScan func(ctx context.Context, req piece.Request, yield func(schema.Ro
 
 // scanStored yields a piece's rows from the ranges that now hold its keys, and returns their totals.
 func scanStored(ctx context.Context, scan rangeScan, table *schema.Table, req piece.Request, yield func(schema.Row) error) (piece.Tally, error) {
-	if req.Unconverted = req.Revision != table.Revision(); !req.Unconverted {
+	req.Unconverted = req.Revision != table.Revision()
+	if !req.Unconverted {
 		yield = tallying(table, req.Format, &req.Done, yield)
 	}
 	for req.Unfinished() {
@@ -242,7 +244,8 @@ func scanStored(ctx context.Context, scan rangeScan, table *schema.Table, req pi
 		if err != nil {
 			return piece.Tally{}, err
 		}
-		if req.From = part.End; req.Unconverted {
+		req.From = part.End
+		if req.Unconverted {
 			req.Done.Add(part.Tally)
 		}
 	}

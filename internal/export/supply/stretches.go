@@ -49,14 +49,17 @@ func stretchesOf(span base.Span, pieces [2]*layout.Tiling, added int64) (all []s
 		for instant, tiling := range pieces {
 			i := tiling.Holding(at)
 			p := tiling.Extent(i)
-			if ends[instant] = p.Span.End; p.Totals.Rows > 0 && (at == p.Span.Start || at == current.span.Start) {
+			ends[instant] = p.Span.End
+			if p.Totals.Rows > 0 && (at == p.Span.Start || at == current.span.Start) {
 				current.pieces[instant] = append(current.pieces[instant], batch{Extent: p, section: tiling, first: i, end: i + 1})
 			}
 		}
-		if at = min(ends[earlier], ends[later], span.End); ends[earlier] != ends[later] && at < span.End && current.weight() < sorted.BatchBytes {
+		at = min(ends[earlier], ends[later], span.End)
+		if ends[earlier] != ends[later] && at < span.End && current.weight() < sorted.BatchBytes {
 			continue
 		}
-		if current.span.End = at; current.weight() > 0 {
+		current.span.End = at
+		if current.weight() > 0 {
 			all = append(all, current)
 		}
 		current = stretch{span: base.Span{Start: at}, added: added}

@@ -15,7 +15,8 @@ func (a *arena[T]) reset() {
 
 // take returns n elements of any value, which last until the next reset.
 func (a *arena[T]) take(n int) []T {
-	if a.taken += n; a.taken > len(a.memory) {
+	a.taken += n
+	if a.taken > len(a.memory) {
 		return make([]T, n)
 	}
 	return a.memory[a.taken-n : a.taken : a.taken]

@@ -82,7 +82,8 @@ func (s *escaped) next(n int) *cells {
 	data, spans, quote := s.out.data[:0], resized(s.out.spans, n), len(s.printer.Quote)
 	for i := range spans {
 		start, text := len(data), raw.at(i)
-		if data = s.printer.AppendSpecial(data, text); len(data) > start {
+		data = s.printer.AppendSpecial(data, text)
+		if len(data) > start {
 			spans[i] = span{uint32(start + quote), uint32(len(data) - quote)}
 		} else {
 			data = append(data, text...)

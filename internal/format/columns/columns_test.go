@@ -27,7 +27,8 @@ func (s sample) printed(e *Encoder, f base.Format, text []byte) []byte {
 	e.Reset(s.table)
 	p := e.Printer(f)
 	for i, row := range s.rows {
-		if e.Add(row); i%131 == 0 || i%97 == 0 {
+		e.Add(row)
+		if i%131 == 0 || i%97 == 0 {
 			text, _ = p.AppendText(text)
 		}
 	}

@@ -91,13 +91,15 @@ func (d *Decoder) appendLines(dst []byte, r *reader, textBytes int, keep bool) (
 	require(len(r.rest) == 0)
 
 	end := len(dst) + textBytes
-	if text = dst; keep {
+	text = dst
+	if keep {
 		text = slices.Grow(dst, textBytes)
 	}
 	for batch := BatchRows(rows, textBytes); rows > 0; rows -= batch {
 		start := len(text)
 		var ends []int
-		if text, ends = r.lines.append(text, end, sources, d.lineEnd, min(batch, rows)); d.watcher != nil {
+		text, ends = r.lines.append(text, end, sources, d.lineEnd, min(batch, rows))
+		if d.watcher != nil {
 			d.watcher(text, start, ends)
 		}
 		if !keep {

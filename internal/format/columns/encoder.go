@@ -50,7 +50,8 @@ const paceBytes = 16 << 10
 
 // worked counts some work, measured as the bytes of text that zstd would compress in the same time.
 func (p *packer) worked(bytes int) {
-	if p.unpaced += bytes; p.unpaced >= paceBytes {
+	p.unpaced += bytes
+	if p.unpaced >= paceBytes {
 		p.pace(p.unpaced)
 		p.unpaced = 0
 	}
@@ -70,7 +71,8 @@ func (p *packer) steps(values []int64, valuesPerByte int) iter.Seq[[]int64] {
 
 // Reset forgets all rows, and makes ready for those of a table.
 func (e *Encoder) Reset(table *schema.Table) {
-	if e.rows = 0; e.table != table {
+	e.rows = 0
+	if e.table != table {
 		e.table, e.columns = table, table.Definition().Columns
 		e.vectors = slices.Grow(e.vectors[:0], len(e.columns))[:len(e.columns)] // each slice has a table of its own, mostly with like columns
 		e.batches, e.decoders = make([][2]cells, len(e.columns)), [2]*Decoder{}
@@ -96,7 +98,8 @@ func (e *Encoder) AppendBlock(dst []byte, worked func(bytes int)) []byte {
 	for i, c := range e.columns {
 		v := &e.vectors[i]
 		p.textScratch.reset()
-		if p.scratch.reset(); c.Nullable {
+		p.scratch.reset()
+		if c.Nullable {
 			dst = appendCount(p.appendIntegers(dst, v.Nulls), len(v.Low))
 		}
 		switch c.Type {
@@ -118,7 +121,8 @@ func (e *Encoder) AppendBlock(dst []byte, worked func(bytes int)) []byte {
 func mayFillABatch(nulls []int64) bool {
 	run := 0
 	for _, null := range nulls {
-		if run = (run + 1) * int(null); run == minBatchRows {
+		run = (run + 1) * int(null)
+		if run == minBatchRows {
 			break
 		}
 	}

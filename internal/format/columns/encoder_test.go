@@ -40,7 +40,8 @@ func TestWordsAreCutAsTheirDefinitionSays(t *testing.T) {
 			for _, index := range indexes[:count] {
 				var want word
 				n := copy(want[:], firstWord.Find(text[:min(len(text), maxWordBytes)]))
-				if text = text[n:]; n == 0 || p.numbering.distinct[index] != keyOfWord(&want, n) {
+				text = text[n:]
+				if n == 0 || p.numbering.distinct[index] != keyOfWord(&want, n) {
 					t.Fatalf("%q has the word %x in the place of %q", texts.at(i), p.numbering.distinct[index], want[:n])
 				}
 			}

@@ -28,7 +28,8 @@ func (p *packer) appendBytes(dst, data []byte, use zstdUse) []byte {
 	}
 	start := len(dst)
 	if len(data) >= leastPacked {
-		if dst = p.appendPacked(dst, data, use); len(dst)-start < len(data)-len(data)/64 {
+		dst = p.appendPacked(dst, data, use)
+		if len(dst)-start < len(data)-len(data)/64 {
 			return dst
 		}
 	}
@@ -144,7 +145,8 @@ func (p *packer) compress(data []byte) []byte {
 	p.frame.Reset()
 	p.zstd.ResetContentSize(&p.frame, int64(len(data)))
 	for step := range slices.Chunk(data, zstdStep) {
-		if mustSucceed(p.zstd.Write(step)); len(data) > zstdStep {
+		mustSucceed(p.zstd.Write(step))
+		if len(data) > zstdStep {
 			mustSucceed(0, p.zstd.Flush()) // or it would gather several steps, and do them all at once
 		}
 		p.worked(2 * len(step)) // this level is slower than that of text

@@ -179,7 +179,8 @@ func (p *packer) scale(scaled, floats []int64, power float64) bool {
 	for some := range p.steps(floats, 2) {
 		for i, bits := range some {
 			product := math.Round(math.Float64frombits(uint64(bits)) * power)
-			if scaled[i] = int64(product); math.Abs(product) > 1<<53 || unscale(scaled[i], power) != bits {
+			scaled[i] = int64(product)
+			if math.Abs(product) > 1<<53 || unscale(scaled[i], power) != bits {
 				return false
 			}
 		}

@@ -119,7 +119,8 @@ func (p *packer) numberValues(count, share int, fill func(keys []key, from int))
 		fill(keys, from)
 		n.add(keys)
 		p.worked(2 * len(keys))
-		if from += len(keys); len(n.distinct) > count/share || from == trial && len(n.distinct) > trial-trial/128 {
+		from += len(keys)
+		if len(n.distinct) > count/share || from == trial && len(n.distinct) > trial-trial/128 {
 			return false
 		}
 	}

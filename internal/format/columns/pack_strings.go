@@ -56,12 +56,14 @@ func (p *packer) appendStrings(dst []byte, t texts, emptyBatches bool) []byte {
 	if distinct, indexes, ok := p.dictionaryOf(t); ok {
 		dst = p.appendDistinct(appendCount(append(dst, dictionaryStrings), distinct.len()), distinct)
 		// With so few distinct strings nothing else is likely to be shorter, and nothing is as quick to read.
-		if dst = p.appendIntegers(dst, indexes); distinct.len() <= t.len()/8 || len(distinct.data) > maxWordBytes*distinct.len() && distinct.len() <= t.len()/4 {
+		dst = p.appendIntegers(dst, indexes)
+		if distinct.len() <= t.len()/8 || len(distinct.data) > maxWordBytes*distinct.len() && distinct.len() <= t.len()/4 {
 			return dst
 		}
 	}
 	second := len(dst)
-	if dst = p.appendDistinct(dst, t); emptyBatches && dst[second] == patternStrings {
+	dst = p.appendDistinct(dst, t)
+	if emptyBatches && dst[second] == patternStrings {
 		dst = p.asDictionary(dst, second, t.len())
 	}
 	return keepShorter(dst, start, second)
@@ -112,7 +114,8 @@ func (p *packer) dictionaryOf(t texts) (distinct texts, indexes []int64, ok bool
 // appendDistinct writes strings that seldom repeat as a whole.
 func (p *packer) appendDistinct(dst []byte, t texts) []byte {
 	start := len(dst)
-	if dst = p.appendPattern(dst, t); len(dst) > start {
+	dst = p.appendPattern(dst, t)
+	if len(dst) > start {
 		return dst
 	}
 	dst = p.appendWords(dst, t)

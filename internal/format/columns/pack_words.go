@@ -31,7 +31,8 @@ func (p *packer) chooseCut(t texts) cut {
 	}
 	p.numberWords(sample, beforeLetters)
 	distinct := len(p.numbering.distinct)
-	if p.numberWords(sample, afterLetters); len(p.numbering.distinct) < distinct {
+	p.numberWords(sample, afterLetters)
+	if len(p.numbering.distinct) < distinct {
 		return afterLetters
 	}
 	return beforeLetters
@@ -80,8 +81,10 @@ func (p *packer) numberWords(t texts, c cut) (counts []int64) {
 			end := 64*i + bits.TrailingZeros64(left)
 			for ; end-start > maxWordBytes; start += maxWordBytes {
 				ends[(start+maxWordBytes)>>6] |= 1 << ((start + maxWordBytes) & 63)
-				if keys = append(keys, keyOfWord((*word)(data[start:]), maxWordBytes)); len(keys) >= keyBatch-64 {
-					if keys = p.addWords(keys); keys == nil {
+				keys = append(keys, keyOfWord((*word)(data[start:]), maxWordBytes))
+				if len(keys) >= keyBatch-64 {
+					keys = p.addWords(keys)
+					if keys == nil {
 						return nil
 					}
 				}
@@ -89,7 +92,8 @@ func (p *packer) numberWords(t texts, c cut) (counts []int64) {
 			keys, start = append(keys, keyOfWord((*word)(data[start:]), end-start)), end
 		}
 		if len(keys) >= keyBatch-64 || i == len(ends)-1 {
-			if keys = p.addWords(keys); keys == nil {
+			keys = p.addWords(keys)
+			if keys == nil {
 				return nil
 			}
 		}
@@ -109,7 +113,8 @@ func (p *packer) numberWords(t texts, c cut) (counts []int64) {
 // addWords returns the batch emptied, or nil if the vocabulary has grown too large.
 func (p *packer) addWords(keys []key) []key {
 	p.numbering.add(keys)
-	if p.worked(2 * len(keys)); len(p.numbering.distinct) > maxWords {
+	p.worked(2 * len(keys))
+	if len(p.numbering.distinct) > maxWords {
 		return nil
 	}
 	return keys[:0]

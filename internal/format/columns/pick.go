@@ -42,7 +42,8 @@ func (p picker) appendColumn(dst []byte, c schema.Column, n int, picks []int64) 
 	p.textScratch.reset()
 	p.zstdRuns = 0
 	emptyBatches := false
-	if p.scratch.reset(); c.Nullable {
+	p.scratch.reset()
+	if c.Nullable {
 		nulls := p.integers(n).next(n)
 		picked := p.among(nulls, picks)
 		picks, n, emptyBatches = p.placesOfValues(nulls, picks), p.count(n), mayFillABatch(picked)
@@ -52,7 +53,8 @@ func (p picker) appendColumn(dst []byte, c schema.Column, n int, picks []int64) 
 	switch c.Type {
 	case schema.String, schema.JSON, schema.Bytes:
 		start := len(dst)
-		if dst = p.appendStringRun(dst, n, picks); emptyBatches && len(picks) > 0 && dst[start] == patternStrings {
+		dst = p.appendStringRun(dst, n, picks)
+		if emptyBatches && len(picks) > 0 && dst[start] == patternStrings {
 			return p.asDictionary(dst, start, len(picks))
 		}
 		return dst
@@ -98,7 +100,8 @@ func (p picker) among(values, picks []int64) []int64 {
 func (p picker) pick(run *integers, picks []int64) []int64 {
 	p.followSource()
 	n := len(run.planes[0])
-	if requireWithin(picks, n); run.isDelta {
+	requireWithin(picks, n)
+	if run.isDelta {
 		return p.among(run.next(n), picks)
 	}
 	for i, plane := range run.planes[:run.width] {
@@ -138,7 +141,8 @@ func (p picker) keepUsed(indexes []int64, entries int) (used []int64) {
 }
 
 func (p picker) appendStringRun(dst []byte, n int, picks []int64) []byte {
-	if requireWithin(picks, n); n == 0 {
+	requireWithin(picks, n)
+	if n == 0 {
 		return dst
 	}
 	if !p.skip(dictionaryStrings) {
@@ -218,7 +222,8 @@ func (p picker) wordedStrings(n int) appendSome {
 			w := &strings.vocabulary[i]
 			vocabulary.add(w[:w[maxWordBytes]])
 		}
-		if dst = appendCount(append(dst, wordStrings), len(used)); len(used) > 0 {
+		dst = appendCount(append(dst, wordStrings), len(used))
+		if len(used) > 0 {
 			shared, total := p.sharedPrefixes(vocabulary)
 			dst = p.appendPrefixed(dst, vocabulary, shared, total, sampled)
 		}

@@ -31,7 +31,8 @@ func (e *Encoder) Printer(format base.Format) *Printer {
 // They must be no more than [BatchRows] ever returns.
 func (p *Printer) AppendText(dst []byte) (text []byte, ends []int) {
 	rows := p.encoder.rows - p.printed
-	if p.printed += rows; rows == 0 {
+	p.printed += rows
+	if rows == 0 {
 		return dst, nil
 	}
 	return p.encoder.lines.append(dst, math.MaxInt, p.sources, p.lineEnd, rows)

@@ -131,7 +131,8 @@ func (r *reader) newRun() *integers {
 func (r *reader) newCells() *cells { return reuse(&r.batches, &r.batchesTaken) }
 
 func reuse[T any](kept *[]*T, taken *int) *T {
-	if *taken++; *taken > len(*kept) {
+	*taken++
+	if *taken > len(*kept) {
 		*kept = append(*kept, new(T))
 	}
 	return (*kept)[*taken-1]

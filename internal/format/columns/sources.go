@@ -67,7 +67,8 @@ func (c *cells) longest() int {
 
 func (s *copied) load(lines []uint16, extra []int) int {
 	s.batch = s.strings.next(len(lines))
-	if s.longest = s.batch.longest(); s.longest <= evenBytes {
+	s.longest = s.batch.longest()
+	if s.longest <= evenBytes {
 		return s.margins.Len() + s.longest
 	}
 	for i, cell := range s.batch.spans {
@@ -125,7 +126,8 @@ func (r *reader) labels(s source, count, n int) []label {
 		r.labelText = text
 		for i, start := 0, 0; i < len(some); i, start = i+1, ends[i] {
 			length := copy(some[i][:], text[start:ends[i]])
-			if some[i][len(label{})-1] = byte(length); length == len(label{}) {
+			some[i][len(label{})-1] = byte(length)
+			if length == len(label{}) {
 				return nil
 			}
 		}
@@ -192,7 +194,8 @@ func (s *nullable) load(lines []uint16, extra []int) int {
 		count, all = count+int(^null&1), all|null
 	}
 	require(uint64(all) <= 1)
-	if s.lines = valued[:count]; count == 0 {
+	s.lines = valued[:count]
+	if count == 0 {
 		return len(s.null)
 	}
 	return max(s.values.load(s.lines, extra), len(s.null))
@@ -208,7 +211,8 @@ func (s *nullable) put(sheet schema.Sheet) {
 	for i, line := range lines[:len(ends)] {
 		ends[i] = sheet.Ends[line]
 	}
-	if s.null.put(sheet); len(ends) > 0 {
+	s.null.put(sheet)
+	if len(ends) > 0 {
 		s.values.put(schema.Sheet{Data: sheet.Data, Ends: ends})
 	}
 	for i, line := range lines[:len(ends)] {

@@ -33,12 +33,14 @@ func (r *reader) distinct(c *column, n int) (run stringRun) {
 	var alphabet []byte // includes all of their bytes
 	switch {
 	case n > 0 && r.skip(patternStrings):
-		if run, alphabet = r.pattern(n); c.printer.IsPlain(alphabet) {
+		run, alphabet = r.pattern(n)
+		if c.printer.IsPlain(alphabet) {
 			return run // none is empty
 		}
 	case n > 0 && r.skip(wordStrings):
 		words, used := r.words(n)
-		if run, alphabet = words, used; c.printer.Escapes() {
+		run, alphabet = words, used
+		if c.printer.Escapes() {
 			if !c.printer.IsPlain(alphabet) {
 				words.escape(r)
 			}
@@ -65,7 +67,8 @@ func (r *reader) literal(n int) (_ *literal, alphabet []byte) {
 		require(r.skip(prefixedStrings))
 		s.shared, s.sharedLeft = r.integers(n), r.stringBytes()
 	}
-	if s.lengths = r.integers(n); n > 0 {
+	s.lengths = r.integers(n)
+	if n > 0 {
 		s.data = r.bytes(r.stringBytes())
 	}
 	if cap(s.data)-len(s.data) < slack {
@@ -77,7 +80,8 @@ func (r *reader) literal(n int) (_ *literal, alphabet []byte) {
 func (s *literal) next(n int) *cells {
 	lengths, out := s.lengths.next(n), s.room
 	bytes, rest, at := sum(lengths, len(s.data)), s.data, 0
-	if s.data, out.spans = s.data[bytes:], resized(out.spans, n); s.shared == nil {
+	s.data, out.spans = s.data[bytes:], resized(out.spans, n)
+	if s.shared == nil {
 		for i, length := range lengths {
 			out.spans[i], at = span{uint32(at), uint32(at + int(length))}, at+int(length)
 		}

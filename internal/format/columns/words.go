@@ -71,7 +71,8 @@ func (s *worded) escape(r *reader) {
 // It keeps the last word in two registers.
 func (s *literal) readWords(words []word) {
 	lengths, shared := s.lengths.next(len(words)), []int64(nil)
-	if sum(lengths, len(s.data)); s.shared != nil {
+	sum(lengths, len(s.data))
+	if s.shared != nil {
 		shared = s.shared.next(len(words))
 	}
 	var low, high uint64
@@ -105,7 +106,8 @@ func (s *worded) next(n int) *cells {
 		some := ends[done+1:][:min(total-done, wordsAtOnce)]
 		count := putWords((*wordRoom)(text[len(text):cap(text)]), uint32(len(text)), some, low[done:], high[done:], s.vocabulary)
 		done += count
-		if text = text[:ends[done]]; count < len(some) {
+		text = text[:ends[done]]
+		if count < len(some) {
 			text = append(text, s.long[binary.LittleEndian.Uint16(s.vocabulary[int(low[done])|int(high[done])<<8][:])]...)
 			require(len(text) <= s.textBytes)
 			done++

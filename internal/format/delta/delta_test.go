@@ -58,7 +58,8 @@ func TestOnlyRowsThatDifferAreSent(t *testing.T) {
 			if random.Float64() < churn/100 {
 				gone = 100
 			}
-			switch gone--; {
+			gone--
+			switch {
 			case gone > 0:
 				is = nil
 			case random.Float64() < churn:
@@ -66,8 +67,10 @@ func TestOnlyRowsThatDifferAreSent(t *testing.T) {
 				pair := [][2][]byte{{nil, is}, {was, nil}, {was, changed}}[random.IntN(3)]
 				was, is = pair[0], pair[1]
 			}
-			if old = append(old, was...); is != nil {
-				if lines = append(lines, is); !bytes.Equal(was, is) {
+			old = append(old, was...)
+			if is != nil {
+				lines = append(lines, is)
+				if !bytes.Equal(was, is) {
 					differ++
 				}
 			}

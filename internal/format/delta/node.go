@@ -134,7 +134,8 @@ func (m *matcher) take(hash, following uint32) (found int, ok bool) {
 			*m.slot(m.hashes[i-1], m.hashes[i]) = int32(i)
 		}
 	}
-	if found = int(*m.slot(hash, following)) - 1; found < m.next || m.hashes[found] != hash || m.hashes[found+1] != following {
+	found = int(*m.slot(hash, following)) - 1
+	if found < m.next || m.hashes[found] != hash || m.hashes[found+1] != following {
 		return 0, false
 	}
 	m.next = found + 1

@@ -36,7 +36,8 @@ func NewPlan(format base.Format, o Outline, textBytes int64, old []byte) (*Plan,
 	var sum uint32 // of the last GroupRows rows
 	for i, hash := range p.old.hashes {
 		first := i + 1 - o.GroupRows
-		if sum += hash; first < 0 {
+		sum += hash
+		if first < 0 {
 			continue
 		}
 		if group, ok := groups[sum]; ok {
@@ -69,7 +70,8 @@ func NewPlan(format base.Format, o Outline, textBytes int64, old []byte) (*Plan,
 func (p *Plan) rowsOf(group int) (from, count int) {
 	o := &p.outline
 	first := group * o.GroupRows
-	if from, count = p.found[group], min(o.GroupRows, o.Rows-first); from >= 0 {
+	from, count = p.found[group], min(o.GroupRows, o.Rows-first)
+	if from >= 0 {
 		from += first - groupStart(group, o.Rows, o.GroupRows)
 	}
 	return from, count
@@ -117,7 +119,8 @@ func (p *Plan) AppendPiece(dst, answer []byte) ([]byte, error) {
 		from, count := p.rowsOf(group)
 		if from >= 0 {
 			dst = append(dst, p.old.text[p.old.start(from):p.old.start(from+count)]...)
-			if copied += count; copied > p.old.len() { // no sound outline has the same rows twice
+			copied += count
+			if copied > p.old.len() { // no sound outline has the same rows twice
 				return dst, ErrMalformed
 			}
 			continue

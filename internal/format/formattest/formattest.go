@@ -119,7 +119,8 @@ func (g *generator) skewed(n int) int { return int(math.Pow(float64(n+1), g.Floa
 func (g *generator) inRuns(share float64) func() bool {
 	longest, left, is := pick(g.Rand, 1, 1, 40, 5000), 0, false
 	return func() bool {
-		if left--; left < 0 {
+		left--
+		if left < 0 {
 			left, is = g.skewed(longest), g.Float64() < share
 		}
 		return is

@@ -176,7 +176,8 @@ func (g *generator) texts() func(i int) string {
 			return phrase(g.IntN(4))
 		},
 		func(int) string { // a thread, in which each message quotes all before it
-			if history += phrase(3); g.IntN(30) == 0 {
+			history += phrase(3)
+			if g.IntN(30) == 0 {
 				history = ""
 			}
 			return history

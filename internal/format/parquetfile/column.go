@@ -48,11 +48,13 @@ func (c *column) reset() {
 }
 
 func (c *column) add(v *schema.Value) {
-	if c.end.rows++; v.Null {
+	c.end.rows++
+	if v.Null {
 		c.levels = append(c.levels, 0)
 		return
 	}
-	if c.end.values++; c.Nullable {
+	c.end.values++
+	if c.Nullable {
 		c.levels = append(c.levels, 1)
 	}
 	switch c.physical {
@@ -73,7 +75,8 @@ func (c *column) add(v *schema.Value) {
 // endPage ends a page. growth is the factor by which the column may still grow, and making room for that at once avoids repeated copying.
 func (c *column) endPage(growth float64) {
 	c.end.bytes = len(c.plain)
-	if c.pages = append(c.pages, c.end); len(c.pages) == 1 && cap(c.plain) < 2*len(c.plain) {
+	c.pages = append(c.pages, c.end)
+	if len(c.pages) == 1 && cap(c.plain) < 2*len(c.plain) {
 		c.plain = slices.Grow(c.plain, int(float64(len(c.plain))*(growth-1)))
 	}
 }

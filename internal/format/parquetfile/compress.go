@@ -34,7 +34,8 @@ func newCompressor() (*compressor, error) {
 
 // compress returns a page as a zstd frame, in the memory of dst.
 func (c *compressor) compress(dst, page []byte, run *choice) []byte {
-	if run.pages++; run.pages > 1 && !run.search && len(page) > 0 {
+	run.pages++
+	if run.pages > 1 && !run.search && len(page) > 0 {
 		return c.appendLiterals(dst[:0], page)
 	}
 	dst = c.encoder.EncodeAll(page, dst[:0])
@@ -62,7 +63,8 @@ func (c *compressor) appendLiterals(dst, page []byte) []byte {
 	left := len(page)
 	for block := range slices.Chunk(page, blockBytes) {
 		var last uint64
-		if left -= len(block); left == 0 {
+		left -= len(block)
+		if left == 0 {
 			last = 1
 		}
 		coded, _, err := huff0.Compress4X(block, &c.huffman) // the errors say that it would gain nothing, or that there is one symbol

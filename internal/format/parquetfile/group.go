@@ -71,7 +71,8 @@ func (g *rowGroup) entryAt(offset int64) format.RowGroup {
 	g.entry.FileOffset = offset
 	for i := range g.entry.Columns {
 		chunk := &g.entry.Columns[i].MetaData
-		if chunk.DataPageOffset += offset; hasDictionary(chunk) {
+		chunk.DataPageOffset += offset
+		if hasDictionary(chunk) {
 			chunk.DictionaryPageOffset += offset
 		}
 	}

@@ -77,7 +77,8 @@ func (d *interner) appendIndexes(indexes []int32, plain []byte, width int) (_ []
 		indexes, plain = append(indexes, int32(number)-1), plain[len(value):]
 	}
 	// A page may have too few strings for the other limits to show that they are unique.
-	if d.seen += len(indexes); !ok || 8*d.len() >= 7*d.seen {
+	d.seen += len(indexes)
+	if !ok || 8*d.len() >= 7*d.seen {
 		d.plain, d.ends, d.keys = d.plain[:d.ends[before]], d.ends[:before+1], d.keys[:before]
 		return indexes, false
 	}
@@ -87,7 +88,8 @@ func (d *interner) appendIndexes(indexes []int32, plain []byte, width int) (_ []
 func (d *interner) insert(slot int, k key, value []byte) (number uint16) {
 	d.plain = append(d.plain, value...)
 	d.ends, d.keys = append(d.ends, int32(len(d.plain))), append(d.keys, k)
-	if d.slots[slot] = uint16(d.len()); 4*d.len() > len(d.slots) {
+	d.slots[slot] = uint16(d.len())
+	if 4*d.len() > len(d.slots) {
 		d.rehash(2 * len(d.slots))
 	}
 	return uint16(d.len())

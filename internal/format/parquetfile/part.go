@@ -72,7 +72,8 @@ func (w *PartWriter) Begin(part Part) (err error) {
 func (w *PartWriter) Add(row schema.Row) error {
 	w.part.Table.Scatter(w.vectors, row)
 	w.waiting += len(row)
-	if w.rows++; w.rows == w.groupRows {
+	w.rows++
+	if w.rows == w.groupRows {
 		return w.endGroup()
 	} else if w.waiting >= batchBytes {
 		return w.endBatch()

@@ -84,7 +84,8 @@ func appendPlainStrings(plain []byte, v *schema.Vector) []byte {
 	plain, v.Text = slices.Grow(plain, length+move)[:at+length], slices.Grow(v.Text, move)
 	for _, end := range v.Low {
 		binary.LittleEndian.PutUint32(plain[at:], uint32(end-start))
-		if at += lengthBytes; end-start <= move {
+		at += lengthBytes
+		if end-start <= move {
 			*(*[move]byte)(plain[at : at+move]) = [move]byte(v.Text[start : start+move])
 		} else {
 			copy(plain[at:], v.Text[start:end])
@@ -101,12 +102,14 @@ func (c *partColumn) closePage(w *partPages) error {
 	}
 	if c.interning {
 		c.plain = slices.Grow(c.plain, keyBytes)
-		if w.indexes, c.interning = c.dictionary.appendIndexes(w.indexes[:0], c.plain, widths[c.physical]); !c.interning {
+		w.indexes, c.interning = c.dictionary.appendIndexes(w.indexes[:0], c.plain, widths[c.physical])
+		if !c.interning {
 			c.choice = choice{} // values are nothing like indexes
 		}
 	}
 	encoding, nulls := format.RLEDictionary, int64(c.end.rows-c.end.values)
-	if c.end.bytes = len(c.plain); !c.interning {
+	c.end.bytes = len(c.plain)
+	if !c.interning {
 		encoding = format.Plain
 		c.noteExtremes(c.plain)
 	}

@@ -128,7 +128,8 @@ func (r *renderer) appendGroup(ctx context.Context, text []byte, group parquet.R
 		n, err := reader.ReadRows(rows)
 		for _, row := range rows[:n] {
 			for _, v := range row {
-				if text = r.appendCell(text, v); text == nil {
+				text = r.appendCell(text, v)
+				if text == nil {
 					return nil, fmt.Errorf("column %q has a value that no table could hold", r.columns[v.Column()].Name)
 				}
 			}
@@ -149,11 +150,13 @@ func (r *renderer) appendGroup(ctx context.Context, text []byte, group parquet.R
 // appendCell returns nil if the column's type has no such value.
 func (r *renderer) appendCell(dst []byte, v parquet.Value) []byte {
 	p := &r.printers[v.Column()]
-	switch dst = append(dst, p.Before...); {
+	dst = append(dst, p.Before...)
+	switch {
 	case v.IsNull():
 		return append(dst, p.Null...)
 	case v.Kind() != parquet.ByteArray:
-		if dst = p.AppendNumber(append(dst, p.Quote...), numberOf(v)); dst == nil {
+		dst = p.AppendNumber(append(dst, p.Quote...), numberOf(v))
+		if dst == nil {
 			return nil
 		}
 	default:

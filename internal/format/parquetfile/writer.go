@@ -89,7 +89,8 @@ func (w *Writer) Write(lines []byte) (int, error) {
 // during this call or a later one. The file can then be continued from its size, with the next line.
 func (w *Writer) Mark(stored func()) error {
 	if w.open != nil {
-		if w.open.stored = stored; len(w.open.text) >= w.groupBytes {
+		w.open.stored = stored
+		if len(w.open.text) >= w.groupBytes {
 			w.convertOpen()
 		}
 	}

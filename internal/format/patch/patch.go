@@ -96,7 +96,8 @@ func Apply(dst, old Layout, edits []Edit) (Layout, error) {
 				head, old = old[0], old[1:]
 			}
 			passed := Stretch{head.Start, head.Start + min(n, head.Len())}
-			if head.Start, n = passed.End, n-passed.Len(); keep {
+			head.Start, n = passed.End, n-passed.Len()
+			if keep {
 				dst = dst.Append(passed)
 			}
 		}

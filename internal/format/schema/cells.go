@@ -34,7 +34,8 @@ func (t *Table) Printers(f base.Format) (printers []Printer, lineEnd string) {
 	for i, c := range t.columns {
 		p := Printer{kind: c.kind, scale: c.scale, json: f == base.NDJSON}
 		if p.json {
-			if p.Before, p.Null = c.prefix, "null"; c.kind.quoted() {
+			p.Before, p.Null = c.prefix, "null"
+			if c.kind.quoted() {
 				p.Quote = `"`
 			}
 		} else if i > 0 {

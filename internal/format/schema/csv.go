@@ -47,7 +47,8 @@ func (d Dialect) RecordLen(data []byte) int {
 		n += i
 		skip := 1
 		if d.startsField(data[:n]) {
-			if skip = quotedLen(data[n:]); skip == 0 {
+			skip = quotedLen(data[n:])
+			if skip == 0 {
 				return 0
 			}
 		}
@@ -67,26 +68,32 @@ func (d Dialect) Split(dst []Field, record []byte) ([]Field, error) {
 	for {
 		var field Field
 		var end int
-		if field.Quoted = !d.Literal && len(record) > 0 && record[0] == '"'; field.Quoted {
-			if end = quotedLen(record); end == 0 {
+		field.Quoted = !d.Literal && len(record) > 0 && record[0] == '"'
+		if field.Quoted {
+			end = quotedLen(record)
+			if end == 0 {
 				return dst, errOpenQuote
 			}
 			if end < len(record) && record[end] != d.Delimiter {
 				return dst, errAfterQuote
 			}
-			if field.Text = record[1 : end-1]; bytes.IndexByte(field.Text, '"') >= 0 {
+			field.Text = record[1 : end-1]
+			if bytes.IndexByte(field.Text, '"') >= 0 {
 				field.Text = bytes.ReplaceAll(field.Text, []byte(`""`), []byte(`"`))
 			}
 		} else {
-			if end = bytes.IndexByte(record, d.Delimiter); end < 0 {
+			end = bytes.IndexByte(record, d.Delimiter)
+			if end < 0 {
 				end = len(record)
 			}
 			field.Text = record[:end]
 		}
-		if dst = append(dst, field); end == len(record) {
+		dst = append(dst, field)
+		if end == len(record) {
 			return dst, nil
 		}
-		if record = record[end+1:]; d.Padded {
+		record = record[end+1:]
+		if d.Padded {
 			record = bytes.TrimPrefix(record, []byte(" "))
 		}
 	}
@@ -100,7 +107,8 @@ func quotedLen(data []byte) int {
 		if i < 0 {
 			return 0
 		}
-		if n += i + 1; n == len(data) || data[n] != '"' {
+		n += i + 1
+		if n == len(data) || data[n] != '"' {
 			return n
 		}
 	}

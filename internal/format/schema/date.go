@@ -22,7 +22,8 @@ func parseDate(text []byte) (days int64, _ error) {
 	const clock = "T00:00:00Z"
 	var midnight [len(time.DateOnly) + len(clock)]byte
 	micros, err := parseTimestamp(append(append(midnight[:0], text...), clock...))
-	if days = micros / microsPerDay; err != nil || !isDate(days) {
+	days = micros / microsPerDay
+	if err != nil || !isDate(days) {
 		return 0, errNotDate
 	}
 	return days, nil

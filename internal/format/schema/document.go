@@ -56,7 +56,8 @@ func appendDocument(dst, text []byte) ([]byte, error) {
 			dst, at = r.appendString(dst, quoted), at+len(quoted)-1
 			continue
 		case '[', '{':
-			if depth++; depth > MaxJSONDepth {
+			depth++
+			if depth > MaxJSONDepth {
 				return dst, errJSONDepth
 			}
 		case ']', '}':

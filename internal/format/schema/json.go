@@ -60,7 +60,8 @@ func (t *Table) ParseRow(dst, jsonObject []byte) (Row, error) {
 func (t *Table) ParseSparseRow(dst, jsonObject []byte) (_ Row, sparse bool, _ error) {
 	p := jsonParsers.Get().(*jsonParser)
 	defer p.release()
-	if p.bind(t); !p.readQuickly(jsonObject) {
+	p.bind(t)
+	if !p.readQuickly(jsonObject) {
 		p.start(t, jsonObject)
 		if err := p.readObject(wholeRow); err != nil {
 			return nil, false, err

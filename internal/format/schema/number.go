@@ -75,7 +75,8 @@ func parseDecimal(text []byte, scale int) (Number, error) {
 	if len(fraction) > scale {
 		return Number{}, fmt.Errorf("has more than %d decimal places", scale)
 	}
-	if whole = bytes.TrimLeft(whole, "0"); len(whole)+scale > MaxDigits {
+	whole = bytes.TrimLeft(whole, "0")
+	if len(whole)+scale > MaxDigits {
 		return Number{}, fmt.Errorf("has more than %d digits before the point, in a column of %d digits with %d places", MaxDigits-scale, MaxDigits, scale)
 	}
 	var n Number

@@ -136,7 +136,8 @@ func TestEveryByteIsFlaggedAtEveryPlace(t *testing.T) {
 		for b := range 256 {
 			for place := range 17 {
 				text := bytes.Repeat([]byte{filler}, 17)
-				if text[place] = byte(b); textFlags(text) != byteFlags[b] {
+				text[place] = byte(b)
+				if textFlags(text) != byteFlags[b] {
 					t.Fatalf("%q has flags %b, want %b", text, textFlags(text), byteFlags[b])
 				}
 			}

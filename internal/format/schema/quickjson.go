@@ -29,7 +29,8 @@ func (o *QuickObject) skipSpaces() {
 }
 
 func (o *QuickObject) take(mark byte) bool {
-	if o.skipSpaces(); o.at == len(o.text) || o.text[o.at] != mark {
+	o.skipSpaces()
+	if o.at == len(o.text) || o.text[o.at] != mark {
 		return false
 	}
 	o.at++
@@ -75,7 +76,8 @@ func (o *QuickObject) NameIs(name []byte) bool {
 // Value returns a string without its quotes and escapes, or else a number, a boolean or a null as it is written, and the first byte of its JSON.
 // That is zero if it gives up, as it does on arrays and objects. The text is valid until the next Open.
 func (o *QuickObject) Value() (text []byte, first byte) {
-	if text, first = o.uncheckedValue(); first == '"' && !utf8.Valid(text) {
+	text, first = o.uncheckedValue()
+	if first == '"' && !utf8.Valid(text) {
 		return nil, 0
 	}
 	return text, first
@@ -83,11 +85,13 @@ func (o *QuickObject) Value() (text []byte, first byte) {
 
 // uncheckedValue may return a string that is not UTF-8.
 func (o *QuickObject) uncheckedValue() (text []byte, first byte) {
-	if o.skipSpaces(); o.at == len(o.text) {
+	o.skipSpaces()
+	if o.at == len(o.text) {
 		return nil, 0
 	}
 	rest, start := o.text[o.at:], o.at
-	switch first = rest[0]; {
+	first = rest[0]
+	switch {
 	case first == '"':
 		if end := 1 + plainLen(rest[1:]); end < len(rest) && rest[end] == '"' {
 			o.at += end + 1

@@ -161,7 +161,8 @@ func (t *Table) appendBoth(json, csv, row []byte) (_, _ []byte) {
 			csv, row = c.appendText(csv, row)
 		default:
 			start := len(csv)
-			if csv, row = c.appendText(csv, row); c.kind.quoted() {
+			csv, row = c.appendText(csv, row)
+			if c.kind.quoted() {
 				json = appendJSONString(json, csv[start:], 0)
 			} else {
 				json = append(json, csv[start:]...)

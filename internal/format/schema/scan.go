@@ -39,7 +39,8 @@ func (s *Scanner) Next() ([]Value, error) {
 		if !s.skip(c.prefix) {
 			return nil, fmt.Errorf("a row has %s in the place of the column %q", Excerpt(s.text[s.at:]), c.name)
 		}
-		if v.Null = c.nullable && s.skip("null"); v.Null {
+		v.Null = c.nullable && s.skip("null")
+		if v.Null {
 			continue
 		}
 		start := s.at
@@ -129,7 +130,8 @@ func (s *Scanner) integer() (int64, error) {
 	for ; digits < len(text) && text[digits]-'0' <= 9; digits++ {
 		n = 10*n + int64(text[digits]-'0')
 	}
-	if s.at += digits; 0 < digits && digits <= safeDigits {
+	s.at += digits
+	if 0 < digits && digits <= safeDigits {
 		return sign * n, nil
 	}
 	n, err := strconv.ParseInt(string(s.text[start:s.at]), 10, 64)
@@ -143,7 +145,8 @@ func (s *Scanner) quoted() (text []byte, err error) {
 	}
 	start := s.at + 1
 	if s.escape < start { // one search serves all the strings up to the next backslash
-		if s.escape = start + bytes.IndexByte(s.text[start:], '\\'); s.escape < start {
+		s.escape = start + bytes.IndexByte(s.text[start:], '\\')
+		if s.escape < start {
 			s.escape = len(s.text)
 		}
 	}

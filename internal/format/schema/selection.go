@@ -59,7 +59,8 @@ func (s *Selection) spans(prefix string, columns []int, skip int) (spans []base.
 			break
 		}
 		t := s.tests[i]
-		if used++; !t.listed {
+		used++
+		if !t.listed {
 			from, to = t.from, t.to
 			break
 		}

@@ -110,7 +110,8 @@ func (s *Selection) IsWhole() bool {
 
 // AppendIdentity appends bytes that two selections of one table share only if they select the same. How the conditions were ordered or spelt makes no difference.
 func (s *Selection) AppendIdentity(dst []byte) []byte {
-	if dst = fmt.Append(dst, s.shown); s.source.revision > 0 {
+	dst = fmt.Append(dst, s.shown)
+	if s.source.revision > 0 {
 		dst = fmt.Appendf(dst, "@%d ", s.source.revision)
 	}
 	for _, t := range s.tests {
@@ -136,7 +137,8 @@ func (s *Filter) Passes(row Row) bool {
 		for ; at < t.column; at++ {
 			row = s.source.columns[at].skip(row)
 		}
-		if s.scratch = s.source.columns[at].appendOrdered(s.scratch[:0], row); !t.passes(s.scratch) {
+		s.scratch = s.source.columns[at].appendOrdered(s.scratch[:0], row)
+		if !t.passes(s.scratch) {
 			return false
 		}
 	}
@@ -166,7 +168,8 @@ func (c *column) appendOrdered(dst, b []byte) []byte {
 	if !ok {
 		return append(dst, cellNull)
 	}
-	switch dst = append(dst, cellPresent); c.kind {
+	dst = append(dst, cellPresent)
+	switch c.kind {
 	case kindDecimal:
 		n, _ := readDecimal(b)
 		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, uint64(n.Hi)^signBit), n.Lo)

@@ -89,7 +89,8 @@ func (p *Printer) PutNumbers(sheet Sheet, m *Margins, low, high []int64) bool {
 		}
 		slot := m.Open(sheet.Data, sheet.Ends[i])
 		length := p.putNumber(slot, n)
-		if sheet.Ends[i] += m.Close(slot, uint32(length)); length == 0 {
+		sheet.Ends[i] += m.Close(slot, uint32(length))
+		if length == 0 {
 			return false
 		}
 	}

@@ -86,7 +86,8 @@ func (t *Table) FromStored(scratch *[]byte, stored Row) (_ Row, ok bool) {
 			run = rest
 		}
 	}
-	if run = run[:len(run)-len(rest)]; len(out) == 0 && nulls == 0 {
+	run = run[:len(run)-len(rest)]
+	if len(out) == 0 && nulls == 0 {
 		return run, len(rest) == 0
 	}
 	*scratch = append(append(out, run...), make([]byte, nulls)...)
@@ -117,10 +118,14 @@ func (t *Table) Erase(stored Row) Row {
 		}
 		next, at := places[i].skip(rest), len(erased)
 		cell := rest[:len(rest)-len(next)]
-		if rest = next; t.shows(i) {
+		rest = next
+		if t.shows(i) {
 			erased = append(erased, cell...)
-		} else if erased = places[i].appendFiller(erased); string(erased[at:]) != string(cell) {
-			differs = true
+		} else {
+			erased = places[i].appendFiller(erased)
+			if string(erased[at:]) != string(cell) {
+				differs = true
+			}
 		}
 	}
 	if !differs {

@@ -96,7 +96,8 @@ func AppendEscaped(dst, text []byte) []byte {
 	const hex = "0123456789abcdef"
 	for {
 		n := plainLen(text)
-		if dst = appendShort(dst, text[:n]); n == len(text) {
+		dst = appendShort(dst, text[:n])
+		if n == len(text) {
 			return dst
 		}
 		if b := text[n]; escapes[b] != 0 {

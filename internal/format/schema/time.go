@@ -86,7 +86,8 @@ func parseTimestamp(text []byte) (int64, error) {
 	if !ok {
 		return 0, errNotTime
 	}
-	if micros -= offset.Microseconds(); micros < minMicros || micros > maxMicros {
+	micros -= offset.Microseconds()
+	if micros < minMicros || micros > maxMicros {
 		return 0, ErrTimeRange
 	}
 	return micros, nil

@@ -36,7 +36,8 @@ func (t *Table) Scatter(vectors []Vector, row Row) {
 		c, v := &t.columns[i], &vectors[i]
 		if c.nullable {
 			null := row[0] != cellPresent
-			if row = row[1:]; null {
+			row = row[1:]
+			if null {
 				v.Nulls = append(v.Nulls, 1)
 				continue
 			}

@@ -38,7 +38,8 @@ func TestFramesThatAreSentAtOnceAllArriveWhole(t *testing.T) {
 	seen := map[uint32]bool{}
 	r := NewReader(iotest.HalfReader(&wire), 1<<20)
 	for f := new(Frame); r.Next(f) == nil; {
-		if seen[f.ID] = true; string(f.Head) != "key" || !bytes.Equal(f.Body, body(f.ID)) {
+		seen[f.ID] = true
+		if string(f.Head) != "key" || !bytes.Equal(f.Body, body(f.ID)) {
 			t.Errorf("frame %d is damaged", f.ID)
 		}
 	}

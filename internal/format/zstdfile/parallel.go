@@ -75,7 +75,8 @@ func (f *frames) gather(into *run) bool {
 	for f.blocks < leastRunBlocks || f.inFrame || f.left > 0 {
 		stored := slices.Grow(into.stored, maxBlockTextBytes)
 		n, err := f.Read(stored[len(stored):cap(stored)])
-		if into.stored = stored[:len(stored)+n]; err != nil || f.blocks > mostRunBlocks || len(stored) > mostRunBlocks*maxBlockTextBytes {
+		into.stored = stored[:len(stored)+n]
+		if err != nil || f.blocks > mostRunBlocks || len(stored) > mostRunBlocks*maxBlockTextBytes {
 			return false
 		}
 	}

@@ -104,7 +104,8 @@ func (r *reader) Read(p []byte) (int, error) {
 			}
 		}
 		n, err := r.decoder.Read(p)
-		if r.owed -= int64(n); !errors.Is(err, io.EOF) {
+		r.owed -= int64(n)
+		if !errors.Is(err, io.EOF) {
 			return n, explain(err)
 		}
 		// More text than promised is that of another program's frames, which were joined to the file.
@@ -114,7 +115,8 @@ func (r *reader) Read(p []byte) (int, error) {
 		if r.frames.failure != nil { // the library takes a cut within a frame's first bytes for the end
 			return n, r.frames.failure
 		}
-		if r.begun = false; n > 0 {
+		r.begun = false
+		if n > 0 {
 			return n, nil
 		}
 	}
@@ -173,7 +175,8 @@ func (f *frames) read(p []byte) (int, error) {
 		}
 	}
 	n, err := f.source.Read(p[:min(int64(len(p)), f.left)])
-	if f.left -= int64(n); errors.Is(err, io.EOF) {
+	f.left -= int64(n)
+	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	return n, err
@@ -194,7 +197,8 @@ func (f *frames) measure() error {
 		if kind == repeatedByteBlock {
 			size = 1
 		}
-		if f.left, f.blocks = blockHeaderBytes+size, f.blocks+1; last {
+		f.left, f.blocks = blockHeaderBytes+size, f.blocks+1
+		if last {
 			f.left, f.inFrame = f.left+f.checksum, false
 		}
 		return nil

@@ -48,7 +48,8 @@ func BenchmarkAlter(b *testing.B) {
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 1, uint64(rows-1))
 	phase := 0
 	under := func(what string, work func()) {
-		if phase++; what != "change" {
+		phase++
+		if what != "change" {
 			defer profile(b, cluster, cluster.Nodes(), fmt.Sprint(phase, "-", what))()
 		}
 		cpu := -sumOverNodes(b, cluster, "process_cpu_seconds_total")

@@ -42,7 +42,8 @@ func BenchmarkBackup(b *testing.B) {
 				must.Do(os.RemoveAll(n.Dir))
 			}
 			second := startWatched(b, nodes)
-			if reportCommand(b, "restore", second, "restore", dir); c.tables > 1 {
+			reportCommand(b, "restore", second, "restore", dir)
+			if c.tables > 1 {
 				reportCommand(b, "replace", second, "restore", dir, "--replace")
 			}
 		})

@@ -70,7 +70,8 @@ func TestTheRecipesStopAtOtherColumns(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			env := []string{"JOB=" + codeUnder(t, tc.page, tc.heading)}
-			if needTool(t, tc.tool); tc.tool == "psql" {
+			needTool(t, tc.tool)
+			if tc.tool == "psql" {
 				env = append(env, startPostgres(t)...)
 			}
 			got := shell(t, startCluster(t, 1), env, nights+tc.first+`; sh -c "$JOB"; tidemark tables alter ledger `+tc.alter+`; sh -c "$JOB" 2>&1 || echo refused`)

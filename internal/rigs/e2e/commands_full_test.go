@@ -37,7 +37,8 @@ func TestTransfersSayThatTheyWaitForAFullDiskAndGiveUp(t *testing.T) {
 			cmd := command(t, c.cluster, append(tc.args, "--retry-for", "15s")...)
 			out, err := cmd.CombinedOutput()
 			want := regexp.MustCompile(tc.cause + `.*\. Trying for up to 15s\.\n(?s:.*)gave up after .*` + tc.cause)
-			if t.Logf("%v: %s", tc.args, out); cmd.ProcessState.ExitCode() != 1 || !want.Match(out) {
+			t.Logf("%v: %s", tc.args, out)
+			if cmd.ProcessState.ExitCode() != 1 || !want.Match(out) {
 				t.Errorf("tidemark %v ended with %v, and its output should match %s", tc.args, err, want)
 			}
 		})

@@ -161,7 +161,8 @@ func TestAForgetfulNodeMakesNoMajority(t *testing.T) {
 					}
 				}
 			}
-			if startNodes(t, witness); name == "empty disk" { // which has no vote to confirm the others with
+			startNodes(t, witness)
+			if name == "empty disk" { // which has no vote to confirm the others with
 				r.vouchAt(witness)
 			}
 			r.awaitWhole()

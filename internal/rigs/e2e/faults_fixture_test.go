@@ -208,7 +208,8 @@ func (r *rig) awaitClean() {
 	r.t.Helper()
 	var s clusterStatus
 	for deadline := time.Now().Add(60 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if s = r.status(); s.Snapshots == 0 && s.HistoryBytes == 0 && s.CacheBytes == 0 {
+		s = r.status()
+		if s.Snapshots == 0 && s.HistoryBytes == 0 && s.CacheBytes == 0 {
 			return
 		}
 	}

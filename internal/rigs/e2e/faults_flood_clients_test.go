@@ -17,7 +17,8 @@ import (
 // count notes an answer, which must be 200 or ask for another try. It returns the status, or 0 if none came.
 func (d *deluge) count(resp *http.Response, err error) (status int) {
 	if err == nil {
-		if status = resp.StatusCode; status != 200 && status != 504 && resp.Header.Get("Tidemark-Error") != "conflict" {
+		status = resp.StatusCode
+		if status != 200 && status != 504 && resp.Header.Get("Tidemark-Error") != "conflict" {
 			wantRetryAfter(d.t, status, resp.Header)
 		}
 	}
@@ -42,12 +43,14 @@ func (d *deluge) send(client int, method, path, repeat string, out io.Writer, pa
 	resp, err := d.http.RoundTrip(req)
 	if err == nil {
 		defer resp.Body.Close()
-		if d.dates.Note(resp); resp.StatusCode != http.StatusOK {
+		d.dates.Note(resp)
+		if resp.StatusCode != http.StatusOK {
 			out = io.Discard
 		}
 		_, err = io.Copy(out, resp.Body)
 	}
-	if status = d.count(resp, err); status != 200 {
+	status = d.count(resp, err)
+	if status != 200 {
 		time.Sleep(rudePause)
 	}
 	return status
@@ -67,7 +70,8 @@ func (d *deluge) write(ctx context.Context, client int, ballast string) {
 				d.added[to].Add(1)
 				break
 			}
-			if doubt = doubt || status == 0 || status == 504; time.Since(began) > 3*time.Minute {
+			doubt = doubt || status == 0 || status == 504
+			if time.Since(began) > 3*time.Minute {
 				d.t.Errorf("client %d never learnt its outcome", client)
 				return
 			}

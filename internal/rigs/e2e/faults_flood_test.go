@@ -220,7 +220,8 @@ func (d *deluge) checkPeaks(most uint64) (peaks []uint64) {
 		noError(d.t, err)
 		status, err := process.NewStatus()
 		noError(d.t, err)
-		if peaks = append(peaks, status.VmHWM>>20); status.VmHWM > most {
+		peaks = append(peaks, status.VmHWM>>20)
+		if status.VmHWM > most {
 			d.t.Errorf("node %d had %d MiB resident, over the cap of %d", n.Number, status.VmHWM>>20, most>>20)
 		}
 	}

@@ -28,7 +28,8 @@ func TestAddedNodesTakeTheirShareOfRangesAndOfTheMetaGroup(t *testing.T) {
 	await(t, "three or four replicas on every node", func() bool {
 		s, total := r.status(), 0
 		for _, n := range s.Nodes {
-			if total += n.Replicas; n.Replicas < replicas/5 || n.Replicas > replicas/5+1 {
+			total += n.Replicas
+			if n.Replicas < replicas/5 || n.Replicas > replicas/5+1 {
 				return false
 			}
 		}

@@ -37,7 +37,8 @@ func (r *rig) killOneRange() (liveID int) {
 				return len(slices.DeleteFunc(slices.Clone(group), func(url string) bool { return slices.Contains(victims, url) })) > len(group)/2
 			}
 			for i, other := range table.Ranges {
-				if liveID = i * 1000; survives(metaGroup) && survives(other.Replicas) {
+				liveID = i * 1000
+				if survives(metaGroup) && survives(other.Replicas) {
 					return time.Since(since) > 2*time.Second
 				}
 			}

@@ -76,7 +76,8 @@ func TestPromisesHoldWithWideRowsOnFullCores(t *testing.T) {
 	noError(t, err)
 	faults.Report(t.Output(), verdict)
 	late := verdict.Broken[history.Unharmed]
-	if delete(verdict.Broken, history.Unharmed); len(verdict.Broken) > 0 {
+	delete(verdict.Broken, history.Unharmed)
+	if len(verdict.Broken) > 0 {
 		t.Error("another promise was broken")
 	}
 	known.Sometimes(t, "starved-suite", func() error {

@@ -243,7 +243,8 @@ func (s *story) killAmidTransfers() {
 			for i := client; i < len(transfers); i += goldenClients {
 				txn := &transfers[i]
 				if a, err := s.try(15*time.Second, n, txn.Method, txn.Path, txn.Body, "Idempotency-Key", txn.Repeat); err == nil && a.status == 200 {
-					if txn.Members = pick(a, "ts"); answered.Add(1) == goldenTransfers/3 {
+					txn.Members = pick(a, "ts")
+					if answered.Add(1) == goldenTransfers/3 {
 						killNodes(s.Nodes()...)
 					}
 				}

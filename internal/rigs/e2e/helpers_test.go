@@ -22,7 +22,8 @@ func noError(t testing.TB, err error) {
 // newClient returns a client that lasts until the test ends. It is an admin's, and by default for all nodes.
 func newClient(t testing.TB, c *localcluster.Cluster, cfg client.Config) *client.Client {
 	t.Helper()
-	if cfg.Key, cfg.TLS = cmp.Or(cfg.Key, c.AdminKey()), c.ClientTLS(); cfg.URLs == nil {
+	cfg.Key, cfg.TLS = cmp.Or(cfg.Key, c.AdminKey()), c.ClientTLS()
+	if cfg.URLs == nil {
 		cfg.URLs = c.URLs()
 	}
 	made, err := client.New(cfg)

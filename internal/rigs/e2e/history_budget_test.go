@@ -192,7 +192,8 @@ func (b *budgeted) historyFilesOf(running context.Context, n *localcluster.Node)
 	for n.PID() != 0 && running.Err() == nil {
 		ctx, cancel := context.WithTimeout(running, time.Second)
 		history, err := metricOf(ctx, b.cluster, n, "tidemark_store_history_bytes")
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return history
 		}
 		time.Sleep(20 * time.Millisecond)

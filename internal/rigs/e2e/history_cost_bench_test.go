@@ -50,7 +50,8 @@ func BenchmarkOneInstant(b *testing.B) {
 				rendered, err := metricOf(b.Context(), cluster, cluster.ExportNodes()[0], "tidemark_export_rendered_bytes_total")
 				noError(b, err)
 				b.ReportMetric(rendered/float64(in.Bytes), partner+"-scans")
-				if c.end(in); partner == "first" {
+				c.end(in)
+				if partner == "first" {
 					time.Sleep(30 * time.Second)
 				}
 			}

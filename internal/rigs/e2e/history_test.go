@@ -54,7 +54,8 @@ func testOnlyWhatIsNeeded(_ *testing.T, c *churn) {
 	var live []instant
 	for i := range 6 {
 		live = append(live, c.export(client.ExportRequest{}))
-		if c.write(0.2); i == 3 { // so that some buckets belong to two ranges
+		c.write(0.2)
+		if i == 3 { // so that some buckets belong to two ranges
 			noError(c, c.client.SplitTable(c.Context(), churnTable, []json.RawMessage{c.key(500), c.key(1500), c.key(9999)}))
 		}
 	}
@@ -125,7 +126,8 @@ func testBudget(t *testing.T, c *churn) {
 	tight := c.export(client.ExportRequest{StorageBudgetBytes: new(int64(budget))})
 	c.write(0.2) // about nine tenths of the budget
 	c.untilKept(free, tight)
-	if time.Sleep(3 * time.Second); c.state(tight).State != "active" {
+	time.Sleep(3 * time.Second)
+	if c.state(tight).State != "active" {
 		t.Fatalf("it ended with %d bytes held", c.need(tight))
 	}
 	c.write(0.05)

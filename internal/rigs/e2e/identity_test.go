@@ -274,7 +274,8 @@ func TestInitsAtEachNodeOfARingMakeOneCluster(t *testing.T) {
 	for _, n := range nodes {
 		inits.Go(func() {
 			for a := (answer{}); notYet(a) && time.Since(began) < time.Minute; {
-				if a, _ = r.try(30*time.Second, n, http.MethodPost, "/v1/init", "", "Authorization", "Bearer "+proof); a.status == http.StatusCreated {
+				a, _ = r.try(30*time.Second, n, http.MethodPost, "/v1/init", "", "Authorization", "Bearer "+proof)
+				if a.status == http.StatusCreated {
 					keys.Add(1)
 				}
 			}

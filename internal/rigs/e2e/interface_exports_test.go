@@ -79,7 +79,8 @@ func testDownloads(t *testing.T, c caller) {
 	var paged string
 	for i, query := 0, ""; ; i++ {
 		page := anonymous.get(urls[i%3] + "?page_bytes=100000" + query).is(200)
-		if paged += page.body; len(page.body) > 100_000 || !strings.HasSuffix(page.body, "\n") {
+		paged += page.body
+		if len(page.body) > 100_000 || !strings.HasSuffix(page.body, "\n") {
 			t.Fatalf("page %d has %d bytes", i, len(page.body))
 		}
 		if page.header.Get("Tidemark-Complete") == "true" {

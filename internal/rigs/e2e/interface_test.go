@@ -21,7 +21,8 @@ func TestInterface(t *testing.T) {
 	for name, test := range cases {
 		running.Go(func() { t.Run(name, func(t *testing.T) { test(t, newCaller(t, cluster)) }) })
 	}
-	if running.Wait(); t.Failed() {
+	running.Wait()
+	if t.Failed() {
 		return
 	}
 	c := newCaller(t, cluster)

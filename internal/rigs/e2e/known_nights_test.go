@@ -21,7 +21,8 @@ func passesGates(t *testing.T, prefix, flags string) func() error {
 	night.Stderr = t.Output()
 	out, _ := night.Output() // a night that fails still has a report
 	var r bench.Report
-	if noError(t, json.Unmarshal(out, &r)); !r.Correct {
+	noError(t, json.Unmarshal(out, &r))
+	if !r.Correct {
 		t.Fatalf("the night went wrong: %+v", r.Gates)
 	}
 	return func() error {

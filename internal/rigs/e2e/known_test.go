@@ -24,7 +24,8 @@ func TestReadsStayQuickBesidePartnersOnTheSameCores(t *testing.T) {
 	cfg.Warmup, cfg.Baseline, cfg.Window = 5*time.Second, 20*time.Second, 5*time.Second
 	r, err := bench.Run(t.Context(), cfg, bench.Env{Cluster: client.Config{URLs: c.URLs(), Key: c.AdminKey()}})
 	noError(t, err)
-	if _ = r.Print(t.Output()); !r.Correct {
+	_ = r.Print(t.Output())
+	if !r.Correct {
 		t.Fatal("the night went wrong")
 	}
 	known.Sometimes(t, "read-latency", func() error {

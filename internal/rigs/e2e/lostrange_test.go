@@ -90,7 +90,8 @@ func insertedBy(t *testing.T, c *client.Client, export client.Export, last int64
 		if client.CodeOf(err) == client.RowNotFound {
 			continue
 		}
-		if noError(t, err); row.Version <= export.SnapshotTS {
+		noError(t, err)
+		if row.Version <= export.SnapshotTS {
 			count++
 		}
 	}

@@ -140,7 +140,8 @@ func (o *overload) measure(load func(*overload)) {
 		sum += commits
 	}
 	ms := func(all []time.Duration, share float64) float64 {
-		if slices.Sort(all); len(all) == 0 {
+		slices.Sort(all)
+		if len(all) == 0 {
 			return 0
 		}
 		return all[int(share*float64(len(all)-1))].Seconds() * 1000

@@ -164,8 +164,11 @@ func (o *overload) send(ops []client.Op, due time.Time, limit time.Duration) {
 	if committed {
 		o.commitsBySecond[int(time.Since(o.began).Seconds())]++
 		o.waits, o.added = append(o.waits, time.Since(due)), o.added+adds
-	} else if o.failed++; doubt {
-		o.inDoubt += adds
+	} else {
+		o.failed++
+		if doubt {
+			o.inDoubt += adds
+		}
 	}
 }
 

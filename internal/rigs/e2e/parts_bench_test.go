@@ -24,16 +24,19 @@ func BenchmarkParts(b *testing.B) {
 			for _, format := range []string{"parquet", "ndjson.zst", "ndjson"} {
 				var e client.Export
 				for range instants {
-					if e = must.Get(c.CreateExport(b.Context(), client.ExportRequest{Table: "t", Format: format})); e.Encoder == "" {
+					e = must.Get(c.CreateExport(b.Context(), client.ExportRequest{Table: "t", Format: format}))
+					if e.Encoder == "" {
 						noError(b, c.Download(b.Context(), e, io.Discard, client.DownloadOptions{}))
 					}
-					if noError(b, c.DeleteExport(b.Context(), e.ID)); e.Encoder == "" {
+					noError(b, c.DeleteExport(b.Context(), e.ID))
+					if e.Encoder == "" {
 						time.Sleep(5 * time.Second) // or the next instant would build on this one's pieces
 					}
 				}
 				after := exportCPU(b, c)
 				b.ReportMetric((after-before)/instants/gigabytes, format+"-cpu-s/GB")
-				if before = after; e.Encoder != "" {
+				before = after
+				if e.Encoder != "" {
 					b.ReportMetric(float64(e.Bytes)/1e6/gigabytes, format+"-MB/GB")
 				}
 			}

@@ -76,7 +76,8 @@ func TestPullTakesSeveralTablesAtOneInstant(t *testing.T) {
 	interrupt(0)
 	noError(t, f.client.DeleteExport(t.Context(), active()[0]))
 	third := nextNight()
-	if _, said = f.run(t, 0, args()...); !strings.Contains(said, "starting new exports") {
+	_, said = f.run(t, 0, args()...)
+	if !strings.Contains(said, "starting new exports") {
 		t.Errorf("after one export had ended, pull said %q", said)
 	}
 	wantFolder(t, dir, third)

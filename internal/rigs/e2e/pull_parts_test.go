@@ -25,7 +25,8 @@ func textOfParts(t *testing.T, dir string) (text string) {
 	for _, entry := range must.Get(os.ReadDir(dir)) {
 		data := must.Get(os.ReadFile(filepath.Join(dir, entry.Name())))
 		rows, err := parquetfile.AppendPartText(t.Context(), nil, data)
-		if text += string(rows); err != nil {
+		text += string(rows)
+		if err != nil {
 			t.Fatal(entry.Name(), err)
 		}
 	}

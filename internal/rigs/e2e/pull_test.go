@@ -301,7 +301,8 @@ func TestPullOutlastsAProxysOwnPages(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "ledger.ndjson")
 	f.run(t, 0, "pull", "ledger", "-o", file, "--url", public, "--parallel", "1")
 	wantFile(t, file, f.content())
-	if proxy.Close(); len(outages) > 0 {
+	proxy.Close()
+	if len(outages) > 0 {
 		t.Errorf("the pull never met the outages %v", outages)
 	}
 }
@@ -350,7 +351,8 @@ func TestOperatorCommands(t *testing.T) {
 	noError(t, err)
 	resp, err := http.DefaultClient.Do(req)
 	noError(t, err)
-	if resp.Body.Close(); resp.StatusCode != http.StatusGone {
+	resp.Body.Close()
+	if resp.StatusCode != http.StatusGone {
 		t.Errorf("the deleted export answers %s", resp.Status)
 	}
 

@@ -167,7 +167,8 @@ func TestPartnersRecipesStopOnceTheExportHasEnded(t *testing.T) {
 func TestTheCurlRecipeStopsBehindAProxyThatDropsRanges(t *testing.T) {
 	t.Parallel()
 	rig := newRecipeRig(t, func(rig *recipeRig, n int32, w http.ResponseWriter, r *http.Request) bool {
-		if r.Header.Del("Range"); n == 1 {
+		r.Header.Del("Range")
+		if n == 1 {
 			rig.cut(w)
 		}
 		return false

@@ -104,7 +104,8 @@ func TestAClusterThatIsDestroyedComesBackFromItsBackup(t *testing.T) {
 	for id, row := range credits {
 		balance := gjson.Get(row, "balance").Int()
 		must.Equal(t, "the other side of "+row, gjson.Get(debits[id], "balance").Int(), -balance)
-		if sum += balance; id%10 == 7 {
+		sum += balance
+		if id%10 == 7 {
 			fmt.Fprintf(&granted, `{"id":%d,"balance":%d}`+"\n", id, balance)
 		}
 	}

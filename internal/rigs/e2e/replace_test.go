@@ -152,7 +152,8 @@ func TestNobodyFailsOrSeesOldRowsAcrossSwaps(t *testing.T) {
 	repeat("a write", func() error {
 		id, ops := client.NewIdempotencyKey(), []client.Op{client.Add("t", key, "n", 0), client.Add("log", key, "n", 1)}
 		first, err := c.CommitWithKey(t.Context(), id, ops...)
-		if commits++; err != nil {
+		commits++
+		if err != nil {
 			return err
 		}
 		if again, err := c.CommitWithKey(t.Context(), id, ops...); err != nil || again != first {
@@ -193,7 +194,8 @@ func TestALoadTakesAChangeOfColumnsThatComesWhileItReadsItsInput(t *testing.T) {
 		noError(t, c.CreateTable(ctx, def))
 		text, want := []byte(nil), []byte("id,s\n")
 		for id := 1; id <= rows; id++ {
-			if text, want = fmt.Appendf(text, `{"id":%d,"s":"dropped"}`+"\n", id), fmt.Appendf(want, "%d,\n", id); id == repeated {
+			text, want = fmt.Appendf(text, `{"id":%d,"s":"dropped"}`+"\n", id), fmt.Appendf(want, "%d,\n", id)
+			if id == repeated {
 				text = append(text, `{"id":1,"s":"dropped"}`+"\n"...)
 			}
 		}

@@ -116,10 +116,12 @@ func (c *crowd) settle() {
 			replicas, leaders = append(replicas, n.Replicas), append(leaders, n.Leaders)
 		}
 		now := slices.Concat(replicas, leaders)
-		if calm++; status.Ranges != c.ranges || status.UnderReplicated > 0 || !slices.Equal(now, last) {
+		calm++
+		if status.Ranges != c.ranges || status.UnderReplicated > 0 || !slices.Equal(now, last) {
 			calm = 0
 		}
-		if last = now; calm == 3 {
+		last = now
+		if calm == 3 {
 			c.Logf("a node has %d to %d replicas, and leads %d to %d",
 				slices.Min(replicas), slices.Max(replicas), slices.Min(leaders), slices.Max(leaders))
 		}

@@ -123,13 +123,15 @@ func TestPullOfASlice(t *testing.T) {
 	for _, name := range []string{"a.ndjson", "a.csv", "a.csv.zst", "a.parquet"} {
 		file := filepath.Join(dir, name)
 		result := f.pull(t, withBank7("-o", file)...)
-		if f.run(t, 0, "verify", file, "--export", result.ExportID); name != "a.parquet" {
+		f.run(t, 0, "verify", file, "--export", result.ExportID)
+		if name != "a.parquet" {
 			wantFile(t, file, f.ofBank7(result.Format))
 		} else if result.Bytes != int64(len(f.ofBank7("ndjson"))) {
 			t.Errorf("the Parquet file stands for %d bytes", result.Bytes)
 		}
 		none := f.pull(t, "-o", filepath.Join(dir, "none-"+name), "--where", "amount>=200", "--where", "bank in 6,7")
-		if f.run(t, 0, "verify", filepath.Join(dir, "none-"+name), "--export", none.ExportID); none.Rows != 0 {
+		f.run(t, 0, "verify", filepath.Join(dir, "none-"+name), "--export", none.ExportID)
+		if none.Rows != 0 {
 			t.Errorf("an empty slice has %d rows", none.Rows)
 		}
 	}

@@ -102,7 +102,8 @@ func TestADeletedTableOutlastsAnOutageButNotTheLossOfItsDisks(t *testing.T) {
 		t.Fatalf("the deletion of a table whose range is down: %v", err)
 	}
 	status, err := c.Status(t.Context())
-	if noError(t, err); status.Ranges != 1 {
+	noError(t, err)
+	if status.Ranges != 1 {
 		t.Errorf("%d ranges, while the deleted table's may yet come back with a decision", status.Ranges)
 	}
 
@@ -114,7 +115,8 @@ func TestADeletedTableOutlastsAnOutageButNotTheLossOfItsDisks(t *testing.T) {
 		await(t, "an empty node to be refused", func() bool { return strings.Contains(readText(t, n.Log), "cannot spare the data") })
 	}
 	status, err = c.Status(t.Context())
-	if noError(t, err); status.Ranges != 1 {
+	noError(t, err)
+	if status.Ranges != 1 {
 		t.Errorf("%d ranges, while the disks may only be unmounted", status.Ranges)
 	}
 

@@ -171,7 +171,8 @@ func TestPartnersRecipesStopWhereRetryingCannotHelp(t *testing.T) {
 		cmd.Dir = t.TempDir()
 		cmd.Env = append(os.Environ(), "url="+c.url, "file=no/such/folder", "TIDEMARK_URL="+c.url, "TIDEMARK_KEY=any", "no_proxy=*")
 		out, err := cmd.CombinedOutput()
-		if cancel(); cmd.ProcessState.ExitCode() != 1 || !strings.Contains(string(out), c.want) {
+		cancel()
+		if cmd.ProcessState.ExitCode() != 1 || !strings.Contains(string(out), c.want) {
 			t.Errorf("%s: got %v, want exit code 1 and %s:\n%s", c.args[0], err, c.want, out)
 		}
 	}

@@ -42,7 +42,8 @@ func TestAClusterThatIsGivenZonesOutlivesAnyOfThem(t *testing.T) {
 		killNodes(slices.DeleteFunc(r.Nodes(), func(n *localcluster.Node) bool { return n.Zone != lost.Zone })...)
 		r.raiseBalances()
 		r.holdsBalances(2 + i)
-		if time.Sleep(6 * time.Second); !isSpread() {
+		time.Sleep(6 * time.Second)
+		if !isSpread() {
 			t.Errorf("the replicas of zone %s were rebuilt in zones that had a copy", lost.Zone)
 		}
 		r.revive()

@@ -80,7 +80,8 @@ func New(t testing.TB, nodes int) *Cluster {
 
 // Client returns a client of cfg.URLs, or else of the first node, that lasts until the test ends.
 func (c *Cluster) Client(t testing.TB, cfg client.Config) *client.Client {
-	if cfg.Key = cmp.Or(cfg.Key, Key); cfg.URLs == nil {
+	cfg.Key = cmp.Or(cfg.Key, Key)
+	if cfg.URLs == nil {
 		cfg.URLs = []string{c.Nodes[0].URL}
 	}
 	if c.network != nil && cfg.DialContext == nil {

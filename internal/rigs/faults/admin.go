@@ -40,7 +40,8 @@ func (w *workload) keepChanging(ctx context.Context, rng *rand.Rand, create, rem
 			continue
 		}
 		next.header = w.idempotent(w.serial.Add(1))
-		if change(next, false); last.header != nil && rng.IntN(2) == 0 {
+		change(next, false)
+		if last.header != nil && rng.IntN(2) == 0 {
 			change(last, true)
 		}
 		next, last = last, next

@@ -38,7 +38,8 @@ func (n *nemesis) aim(ctx context.Context, b *injection, k kind, target role) (r
 		if !ok || !n.insist(ctx, request{path: "/v1/tables/" + led + "/ranges", into: &table}).OK() {
 			return "", errors.New("no member is " + string(target))
 		}
-		switch b.node = n.member(n.holder(target, s, table.Ranges)); {
+		b.node = n.member(n.holder(target, s, table.Ranges))
+		switch {
 		case k.name == fullDisk:
 			target, b.node = "the one with a small disk", n.smallDisk
 		case k.removes && b.node == n.smallDisk:

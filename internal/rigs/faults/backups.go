@@ -23,7 +23,8 @@ func (c *caller) persistPastBackup(ctx context.Context, r request) []history.Cal
 	}
 	duringBackup := func() bool { return tries[len(tries)-1].Start < time.Duration(c.backupEnd.Load()) }
 	for inUse() && duringBackup() && sleep(ctx, 200*time.Millisecond) {
-		if tries = append(tries, c.persist(ctx, r)...); inUse() && !duringBackup() { // a refusal is remembered if its answer was in doubt
+		tries = append(tries, c.persist(ctx, r)...)
+		if inUse() && !duringBackup() { // a refusal is remembered if its answer was in doubt
 			r.header.Set("Idempotency-Key", r.header.Get("Idempotency-Key")+"-again")
 			return append(tries, c.persist(ctx, r)...)
 		}

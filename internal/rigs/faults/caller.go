@@ -95,7 +95,8 @@ func (c *caller) open(ctx context.Context, node string, r request) (call history
 	if resp.StatusCode == http.StatusAccepted && (r.method == http.MethodDelete || r.method == http.MethodPatch) {
 		call.Code = history.Pending
 	}
-	if call.Status = resp.StatusCode; call.OK() {
+	call.Status = resp.StatusCode
+	if call.OK() {
 		return call, resp
 	}
 	defer resp.Body.Close()
@@ -125,7 +126,8 @@ func (c *caller) once(ctx context.Context, node string, timeout time.Duration, r
 	if err == nil && r.into != nil {
 		err = json.Unmarshal(body, r.into)
 	}
-	if call.End = c.record.Now(); err != nil {
+	call.End = c.record.Now()
+	if err != nil {
 		call.Status, call.Message = 0, err.Error()
 	}
 	return call
@@ -152,7 +154,8 @@ func (c *caller) rounds(ctx context.Context) func(yield func(string, time.Durati
 func (c *caller) insist(ctx context.Context, r request) (call history.Call) {
 	start := c.record.Now()
 	if tries := c.persistPastBackup(ctx, r); len(tries) > 0 {
-		if call = tries[len(tries)-1]; r.pins {
+		call = tries[len(tries)-1]
+		if r.pins {
 			c.record.Add(history.Event{Pin: tries})
 		}
 	}
@@ -164,7 +167,8 @@ func (c *caller) insist(ctx context.Context, r request) (call history.Call) {
 func (c *caller) persist(ctx context.Context, r request) (tries []history.Call) {
 	for node, timeout := range c.rounds(ctx) {
 		call := c.once(ctx, node, timeout, r)
-		if tries = append(tries, call); call.Final() {
+		tries = append(tries, call)
+		if call.Final() {
 			break
 		}
 	}

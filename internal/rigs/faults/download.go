@@ -102,10 +102,12 @@ func (w *workload) pull(ctx context.Context, rng *rand.Rand, d *download, maxRes
 		if l == nil || l.Bytes == 0 {
 			return
 		}
-		if stall.End = l.firstByte; stall.Length() > minStall {
+		stall.End = l.firstByte
+		if stall.Length() > minStall {
 			w.record.Add(history.Event{Stall: &stall})
 		}
-		if offset, token = offset+l.Bytes, l.nextPage; d.confirms && rng.IntN(3) == 0 {
+		offset, token = offset+l.Bytes, l.nextPage
+		if d.confirms && rng.IntN(3) == 0 {
 			w.release(d, offset)
 			w.probe(ctx, rng, d)
 		}
@@ -132,7 +134,8 @@ func (w *workload) fetch(ctx context.Context, node string, silence time.Duration
 		r.path = present.(string) + r.path[len(first):]
 	}
 	call, resp := w.open(ctx, node, r)
-	if l.Call = call; resp == nil {
+	l.Call = call
+	if resp == nil {
 		return l
 	}
 	defer resp.Body.Close()

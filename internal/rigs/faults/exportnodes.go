@@ -50,7 +50,8 @@ var exportKinds = []kind{
 
 // aimAtExporters picks the victims, once every range has its observers for them to lose.
 func (n *nemesis) aimAtExporters(ctx context.Context, b *injection, target role) error {
-	if b.victims = n.exporters; target == oneExporter {
+	b.victims = n.exporters
+	if target == oneExporter {
 		b.victims = []*localcluster.Node{n.exporters[b.IntN(len(n.exporters))]}
 	}
 	ctx, cancel := context.WithTimeout(ctx, healLimit)
@@ -70,7 +71,8 @@ func (n *nemesis) aimAtExporters(ctx context.Context, b *injection, target role)
 				observers += node.Replicas
 			}
 		}
-		if last = s; observers >= each*s.Ranges {
+		last = s
+		if observers >= each*s.Ranges {
 			b.stores = n.storesOf(s, b.victims...)
 			return nil
 		}
@@ -245,7 +247,8 @@ func meanwhile(torment func(context.Context, *localcluster.Node, *rand.Rand) err
 func flap(ctx context.Context, node *localcluster.Node, rng *rand.Rand) (err error) {
 	for err == nil && sleep(ctx, between(rng, 0, 1500*time.Millisecond)) {
 		err = node.Pause()
-		if sleep(ctx, between(rng, 0, time.Second)); rng.IntN(2) == 0 {
+		sleep(ctx, between(rng, 0, time.Second))
+		if rng.IntN(2) == 0 {
 			node.Kill()
 			err = errors.Join(err, node.Start())
 		} else {

@@ -44,7 +44,8 @@ func (w *workload) sendWithClient(t history.Txn, fickle bool) (call history.Call
 		}
 		call = w.excuse(call, t)
 		w.record.Add(history.Event{Attempt: &history.Attempt{Call: call, Txn: t.ID, TS: uint64(ts)}})
-		if fickle = fickle && call.Refused(); fickle || call.Final() || !sleep(w.finish, retryPause) {
+		fickle = fickle && call.Refused()
+		if fickle || call.Final() || !sleep(w.finish, retryPause) {
 			return call
 		}
 	}
@@ -97,7 +98,8 @@ func (w *workload) callClient(ctx context.Context, limit time.Duration, do func(
 	switch {
 	case err == nil:
 	case ctx.Err() != nil && errors.Is(err, ctx.Err()):
-		if call.Status, call.Message = 0, err.Error(); client.CodeOf(err) != client.OutcomeUnknown {
+		call.Status, call.Message = 0, err.Error()
+		if client.CodeOf(err) != client.OutcomeUnknown {
 			call.Code = history.NotSent
 		}
 	default:

@@ -25,7 +25,8 @@ func (c *caller) awaitFlawless(ctx context.Context, crashes <-chan error, find f
 		default:
 		}
 		if flaw := find(ctx); flaw != nil {
-			if since = c.record.Now(); ctx.Err() == nil {
+			since = c.record.Now()
+			if ctx.Err() == nil {
 				last = flaw
 			}
 		} else if c.record.Now()-since >= steadyFor {

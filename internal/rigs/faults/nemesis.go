@@ -171,7 +171,8 @@ type injection struct {
 }
 
 func (n *nemesis) inject(ctx context.Context, k kind, target role, rng *rand.Rand) error {
-	if n.calm.Store(false); n.crowd > 1 || n.wide {
+	n.calm.Store(false)
+	if n.crowd > 1 || n.wide {
 		sleep(ctx, buildUp)
 	}
 	b := &injection{Rand: rng}
@@ -200,12 +201,14 @@ func (n *nemesis) inject(ctx context.Context, k kind, target role, rng *rand.Ran
 	}()
 	fmt.Fprintf(n.cfg.Log, "%7.1fs  %s: %s\n", f.Start.Seconds(), f.Kind, f.Target)
 	err = k.strike(n, ctx, b)
-	if n.calm.Store(true); err != nil {
+	n.calm.Store(true)
+	if err != nil {
 		return err
 	}
 	struck := n.record.Now()
 	whole, err := n.awaitWhole(ctx, b)
-	if f.Repair = whole - struck; err != nil || !b.dead {
+	f.Repair = whole - struck
+	if err != nil || !b.dead {
 		return err
 	}
 	if err := n.drain(ctx, b); err != nil {
@@ -232,7 +235,8 @@ func (n *nemesis) setMembers(everyone []*localcluster.Node) {
 	n.members, n.exporters = nil, nil
 	var urls []string
 	for _, node := range everyone {
-		if urls = append(urls, node.URL); node.Export {
+		urls = append(urls, node.URL)
+		if node.Export {
 			n.exporters = append(n.exporters, node)
 		} else {
 			n.members = append(n.members, node)

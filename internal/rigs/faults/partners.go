@@ -85,7 +85,8 @@ func (w *workload) scheduledPartner(ctx context.Context, rng *rand.Rand) {
 			continue
 		}
 		var d *download
-		if x.Named = &call.Span; ctx.Err() == nil {
+		x.Named = &call.Span
+		if ctx.Err() == nil {
 			d = w.describe(x, name)
 		}
 		w.remove("/v1/schedules/" + name)
@@ -181,7 +182,8 @@ func (w *workload) lastExport(table int) {
 			break
 		}
 	}
-	if d.Body = body.String(); d.Body == "" {
+	d.Body = body.String()
+	if d.Body == "" {
 		w.record.Complain(history.Progress, "the last export, %s, could not be downloaded", d.ID)
 	}
 	w.record.Add(history.Event{Export: &d.Export})

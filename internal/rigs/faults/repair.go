@@ -27,7 +27,8 @@ func (n *nemesis) failInRepair(ctx context.Context, b *injection) error {
 		if err := awaitInstalled(ctx, b.node, want+1+b.IntN(6)); err != nil {
 			return err
 		}
-		if sleep(ctx, between(b.Rand, 0, 20*time.Millisecond)); b.IntN(4) > 0 {
+		sleep(ctx, between(b.Rand, 0, 20*time.Millisecond))
+		if b.IntN(4) > 0 {
 			b.node.Kill()
 		} else if err := b.node.Stop(); err != nil {
 			return err

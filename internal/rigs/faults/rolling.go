@@ -42,7 +42,8 @@ func (n *nemesis) awaitGate(ctx context.Context) (flaw error) {
 	ctx, cancel := context.WithTimeout(ctx, healLimit)
 	defer cancel()
 	for pause := time.Second; sleep(ctx, pause); pause = 100 * time.Millisecond {
-		if flaw = n.flaw(ctx, &injection{}); flaw == nil {
+		flaw = n.flaw(ctx, &injection{})
+		if flaw == nil {
 			return nil
 		}
 	}
@@ -70,7 +71,8 @@ func (n *nemesis) rollingUpgrade(ctx context.Context, b *injection) error {
 		}
 	}
 	old, next := n.binary, n.nextBinary
-	if n.binary = next; old == next {
+	n.binary = next
+	if old == next {
 		return n.withoutFailure(ctx, install(next, nodes))
 	}
 	return n.withoutFailure(ctx, install(next, nodes), install(old, nodes),

@@ -68,7 +68,8 @@ func (s *scan) turnPage(ctx context.Context, rng *rand.Rand) {
 		r.path += "&_order=desc"
 	}
 	defer s.record.Add(history.Event{View: &v})
-	if v.Call = s.once(ctx, s.shuffledNodes()[0], maxTimeout/2, r); !v.OK() {
+	v.Call = s.once(ctx, s.shuffledNodes()[0], maxTimeout/2, r)
+	if !v.OK() {
 		return
 	}
 	v.TS = answer.TS
@@ -77,7 +78,8 @@ func (s *scan) turnPage(ctx context.Context, rng *rand.Rand) {
 		_ = json.Unmarshal(row.Row, &last) // a row with no id differs from the replay
 		v.Rows = append(v.Rows, history.Seen{Key: last, Version: row.Version, CRC: crc32.ChecksumIEEE(row.Row)})
 	}
-	if s.cursor = answer.Next; len(v.Rows) > limit || len(v.Rows) < limit && s.cursor != "" {
+	s.cursor = answer.Next
+	if len(v.Rows) > limit || len(v.Rows) < limit && s.cursor != "" {
 		s.record.Complain(history.OneInstant, "%s has %d rows, and the next page %q: %v", r.path, len(v.Rows), s.cursor, v.Call)
 	}
 	switch {
@@ -106,7 +108,8 @@ func (w *workload) readSeveral(ctx context.Context, rng *rand.Rand) {
 	}
 	var answer rowsAnswer
 	r := request{method: http.MethodPost, path: "/v1/read", body: []byte(`{"reads":[` + strings.Join(reads, ",") + `]}`), into: &answer}
-	if v.Call = w.once(ctx, w.shuffledNodes()[0], maxTimeout/2, r); v.OK() && len(answer.Rows) != len(v.Keys) {
+	v.Call = w.once(ctx, w.shuffledNodes()[0], maxTimeout/2, r)
+	if v.OK() && len(answer.Rows) != len(v.Keys) {
 		w.record.Complain(history.OneInstant, "%s got %d rows: %v", r.body, len(answer.Rows), v.Call)
 		return
 	}

@@ -221,7 +221,8 @@ func (w *workload) awaitCleanup(ctx context.Context) {
 	var last status
 	for start := w.record.Now(); sleep(ctx, 200*time.Millisecond); {
 		if s, ok := w.status(ctx); ok {
-			if last = s; s.Snapshots == 0 && s.HistoryBytes == 0 && s.CacheBytes == 0 {
+			last = s
+			if s.Snapshots == 0 && s.HistoryBytes == 0 && s.CacheBytes == 0 {
 				w.record.Add(history.Event{Cleanup: &history.Span{Start: start, End: w.record.Now()}})
 				return
 			}

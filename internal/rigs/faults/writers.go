@@ -160,7 +160,8 @@ func (w *workload) sendWaiting(t history.Txn, fickle bool, timeoutAt func(node s
 		call = w.once(w.finish, node, timeoutAt(node, timeout), request{method: http.MethodPost, path: "/v1/txn", body: body, header: w.idempotent(t.ID), into: &answer})
 		call = w.excuse(call, t)
 		w.record.Add(history.Event{Attempt: &history.Attempt{Call: call, Txn: t.ID, TS: answer.TS}})
-		if fickle = fickle && call.Refused(); fickle || call.Final() {
+		fickle = fickle && call.Refused()
+		if fickle || call.Final() {
 			break
 		}
 	}

@@ -84,7 +84,8 @@ func (w *world) auditInstants(r *replica) {
 		var got string
 		must.Do(instant.Scan(r.buffer.disk, instant.Span, func(row schema.Row) error { got += ndjson(row); return nil }))
 		pieces := instant.Pieces(r.buffer.disk, instant.Span)
-		if w.mark("an instant is read from a replica"); r == r.observer {
+		w.mark("an instant is read from a replica")
+		if r == r.observer {
 			w.mark("an instant is read from an observer")
 		}
 		w.history.later(func(m model) {
@@ -216,7 +217,8 @@ func (w *world) auditHistory(table base.TableID) {
 			h.check(m, &rest)
 			rest.all -= h.report.HistoryBytes
 			for _, pin := range h.report.Pins {
-				if tidy = tidy && h.live[pin.TS]; h.live[pin.TS] {
+				tidy = tidy && h.live[pin.TS]
+				if h.live[pin.TS] {
 					rest.held[pin.TS] -= pin.Held
 					rest.alone[pin.TS] -= pin.Alone
 				}

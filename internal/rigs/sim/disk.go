@@ -31,7 +31,8 @@ func (r records) keys(start, end string) (keys []string) {
 func (r records) write(batch records) records {
 	undo := make(records, len(batch))
 	for key, value := range batch {
-		if undo[key] = r[key]; value == nil {
+		undo[key] = r[key]
+		if value == nil {
 			delete(r, key)
 		} else {
 			r[key] = value
@@ -73,7 +74,8 @@ func (b *buffer) Get(key string) []byte {
 }
 
 func (b *buffer) Set(key string, value []byte) {
-	if b.writes[key] = value; b.watch != nil {
+	b.writes[key] = value
+	if b.watch != nil {
 		b.watch(key, value)
 	}
 }

@@ -115,11 +115,13 @@ func (g *group) proposeDeferred() {
 func (g *group) preview(command []byte, done answer) {
 	if r := g.leader; g.leaderIsCurrent() && g.chance(0.95) {
 		if out, ok := r.asRange().Preview(command); ok {
-			if g.tracef("range %d: a preview", g.id); out.Reply == nil {
+			g.tracef("range %d: a preview", g.id)
+			if out.Reply == nil {
 				g.mark("a preview waits for its turn")
 			}
 			r.answer(out, done)
-			if r.poll(); g.chance(g.weather.coups) {
+			r.poll()
+			if g.chance(g.weather.coups) {
 				g.after(g.latency(), g.topple)
 			}
 			return
@@ -178,7 +180,8 @@ func (g *group) elect() {
 		g.commit(e)
 	}
 	for _, e := range pending[kept:] {
-		if g.mark("a proposal is lost with its leader"); !e.proposer.gone {
+		g.mark("a proposal is lost with its leader")
+		if !e.proposer.gone {
 			e.done(nil, errNotLeader)
 		}
 	}
@@ -269,7 +272,8 @@ func (w *world) crash(d *disk) {
 				continue
 			}
 			r := g.newReplica(d)
-			if r.restore(); r.machine == nil && old.machine != nil {
+			r.restore()
+			if r.machine == nil && old.machine != nil {
 				w.mark("a crash undoes a split")
 			}
 			g.replace(slot, r)

@@ -142,7 +142,8 @@ func checkRealTime(committed []*call) {
 func (c *call) checkAnswer(m model) {
 	var outcome base.Timestamp
 	for _, other := range c.calls {
-		if outcome = max(outcome, other.committed); c.failed() && other.failed() && c.code != other.code {
+		outcome = max(outcome, other.committed)
+		if c.failed() && other.failed() && c.code != other.code {
 			failf("one transaction was answered both %s and %s", c.code, other.code)
 		}
 	}

@@ -96,7 +96,8 @@ func (l *metaLeader) propose(c meta.Command) (result meta.Result, err error) {
 	if !inTime || err != nil {
 		return result, errors.Join(errNoAnswer, err)
 	}
-	if must.Get(result.UnmarshalMsg(body)); result.Err != nil {
+	must.Get(result.UnmarshalMsg(body))
+	if result.Err != nil {
 		return result, result.Err
 	}
 	return result, nil

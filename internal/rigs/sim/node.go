@@ -131,14 +131,16 @@ func ask[T any](n *node, serve func() (T, bool)) (value T, ok bool) {
 		inTime := n.await(func(done func()) {
 			n.call(func(reply answer) {
 				var served bool
-				if got, served = serve(); served {
+				got, served = serve()
+				if served {
 					reply(nil, nil)
 				} else {
 					reply(nil, errNotLeader)
 				}
 			}, func(_ []byte, failure error) { err = failure; done() })
 		})
-		if value, ok = got, inTime && err == nil; !ok && !n.sleep(n.upTo(retryPause)) {
+		value, ok = got, inTime && err == nil
+		if !ok && !n.sleep(n.upTo(retryPause)) {
 			break
 		}
 	}
@@ -225,7 +227,8 @@ func (n *node) Send(_ context.Context, patience time.Duration, commands ...range
 	n.await(func(done func()) {
 		for i, c := range commands {
 			n.deliver(c, until, func(reply txn.Reply) {
-				if replies[i], waiting = reply, waiting-1; waiting == 0 {
+				replies[i], waiting = reply, waiting-1
+				if waiting == 0 {
 					done()
 				}
 			})

@@ -79,7 +79,8 @@ func (w *world) restoreBackup() {
 	w.exportDisk.records = records{}
 	maps.Copy(w.exportDisk.records, w.backup)
 	w.exportDisk.flush()
-	if w.restoreObservers(); len(w.backup) > 0 {
+	w.restoreObservers()
+	if len(w.backup) > 0 {
 		w.mark("the export node goes back to an old disk")
 	}
 }
@@ -87,7 +88,8 @@ func (w *world) restoreBackup() {
 func (w *world) restoreObservers() {
 	for _, g := range w.rangeGroups() {
 		g.observer = g.newReplica(w.exportDisk)
-		if g.observer.restore(); g.observer.machine == nil {
+		g.observer.restore()
+		if g.observer.machine == nil {
 			g.observer = nil
 		}
 	}
@@ -96,7 +98,8 @@ func (w *world) restoreObservers() {
 // settleObservers requires that every range gets an observer that has all of its log. Parents come before their children.
 func (w *world) settleObservers() {
 	for _, g := range w.rangeGroups() {
-		if g.feed(g.replicas[0]); g.observer == nil || g.observer.applied != len(g.log) {
+		g.feed(g.replicas[0])
+		if g.observer == nil || g.observer.applied != len(g.log) {
 			failf("range %d has no observer that is up to date", g.id)
 		}
 	}

@@ -37,7 +37,8 @@ func (n *node) Query(_ context.Context, queries ...ranges.Query) ([]ranges.Query
 				if queryResults[i].Status == ranges.Moved {
 					n.learn(q.Span.Start)
 				}
-				if waiting--; waiting == 0 {
+				waiting--
+				if waiting == 0 {
 					done()
 				}
 			})
@@ -85,11 +86,13 @@ func (r *replica) tryQuery(query *ranges.PendingQuery, done answer) {
 	if status == ranges.OK {
 		queryResult = must.Get(query.Finish(r.excerpt(wanted)))
 	}
-	if r.mark("look: " + statusNames[queryResult.Status]); queryResult.Status != ranges.Wait {
+	r.mark("look: " + statusNames[queryResult.Status])
+	if queryResult.Status != ranges.Wait {
 		if slices.ContainsFunc(queryResult.Rows, func(f ranges.Found) bool { return f.TS < ranges.Current(r.buffer.Get, f.Key).TS }) {
 			r.mark("a read undoes a write")
 		}
-		if done(statemachine.Encode(nil, &queryResult), nil); r.chance(r.weather.coups) {
+		done(statemachine.Encode(nil, &queryResult), nil)
+		if r.chance(r.weather.coups) {
 			r.after(0, r.elect)
 		}
 		return

@@ -111,7 +111,8 @@ func (r *replica) follow() {
 		delay = min(10*delay, longestStall)
 	}
 	r.after(delay, func() {
-		if r.following = false; !r.gone {
+		r.following = false
+		if !r.gone {
 			r.applyUpTo(upTo)
 			r.follow()
 		}
@@ -191,7 +192,8 @@ func (r *replica) inquire() {
 		return
 	}
 	blockers := r.asRange().Blockers()
-	if r.inquiring = len(blockers) > 0; !r.inquiring {
+	r.inquiring = len(blockers) > 0
+	if !r.inquiring {
 		return
 	}
 	slices.SortFunc(blockers, func(a, b ranges.TxnID) int { return cmp.Compare(a.Serial, b.Serial) })

@@ -140,16 +140,19 @@ func (w *world) heal() {
 		failf("not every row can be read after the faults have ended")
 	}
 	several := w.marks[severalRead]
-	if w.readSeveral(); !w.runFor(healTime, func() bool { return w.marks[severalRead] > several }) {
+	w.readSeveral()
+	if !w.runFor(healTime, func() bool { return w.marks[severalRead] > several }) {
 		failf("several rows cannot be read after the faults have ended")
 	}
 	pins := w.marks[pinFinished]
-	if w.pinning = true; !w.runFor(healTime, func() bool { return w.marks[pinFinished] > pins }) {
+	w.pinning = true
+	if !w.runFor(healTime, func() bool { return w.marks[pinFinished] > pins }) {
 		failf("no instant can be pinned after the faults have ended")
 	}
 	w.pinning = false
 	c := w.send(w.putAll(w.keys), healTime)
-	if w.runFor(2*healTime, func() bool { return c.answered != 0 }); c.ts == 0 {
+	w.runFor(2*healTime, func() bool { return c.answered != 0 })
+	if c.ts == 0 {
 		failf("a transaction was answered %q after the faults had ended", c.code)
 	}
 	w.audit()

@@ -147,7 +147,8 @@ func (w *world) transact() {
 		return pick(w, w.upTo(30*time.Millisecond), time.Second, 2*time.Second, 2*time.Second)
 	}
 	if w.chance(w.mix.repeats) {
-		if req.repeat = w.newRepeat(); w.chance(0.3) {
+		req.repeat = w.newRepeat()
+		if w.chance(0.3) {
 			w.varyAnchor(req)
 		}
 		for range w.rand.IntN(3) {

@@ -19,7 +19,8 @@ func TestAfterAnUpheavalALeaseHasItsTimeAndDeletionsComplete(t *testing.T) {
 			holders[0].PowerOff()
 			holders[0].Wipe()
 			before := c.Logged("started")
-			if holders[0].Start(); !Await(outageTime, func() bool { return c.Logged("started") > before }) {
+			holders[0].Start()
+			if !Await(outageTime, func() bool { return c.Logged("started") > before }) {
 				c.Fatalf("the empty node did not join")
 			}
 		},

@@ -18,7 +18,8 @@ func (c *Cluster) tableThatOutlasts(lost []*Machine) string {
 	for i := range 20 {
 		name := fmt.Sprint("sound", i)
 		c.addCounter(name)
-		if c.check(c.WholeWithin(2 * time.Minute)); len(Without(c.holdersOf(name), lost...)) >= 2 {
+		c.check(c.WholeWithin(2 * time.Minute))
+		if len(Without(c.holdersOf(name), lost...)) >= 2 {
 			return name
 		}
 	}
@@ -75,7 +76,8 @@ func TestABackupSavesTheOtherTablesWhileARangeIsDown(t *testing.T) {
 					if err := b.take(test.name, test.shards[0]); !backup.IsIn(b.Dir + "/partial") {
 						c.Fatalf("no partial backup was begun: %v", err)
 					}
-					if finishWhole(); backup.IsIn(b.Dir + "/partial") {
+					finishWhole()
+					if backup.IsIn(b.Dir + "/partial") {
 						return errors.New("the unfinished partial backup is left")
 					}
 					return nil

@@ -80,7 +80,8 @@ func (b *backedUp) want(empty, notes string) {
 	for i, want := range []string{empty, notes} {
 		var got strings.Builder
 		e, err := b.Client.CreateExport(b.ctx, client.ExportRequest{Table: ownTables.Tables[i]})
-		if b.must(err, b.Client.Download(b.ctx, e, &got, client.DownloadOptions{}), b.Client.DeleteExport(b.ctx, e.ID)); got.String() != want {
+		b.must(err, b.Client.Download(b.ctx, e, &got, client.DownloadOptions{}), b.Client.DeleteExport(b.ctx, e.ID))
+		if got.String() != want {
 			b.c.Fatalf("table %s has %d bytes, which are not the %d that it should have", e.Table, got.Len(), len(want))
 		}
 	}
@@ -163,7 +164,8 @@ func TestACutDamagedOrMixedUpBackupReplacesNothing(t *testing.T) {
 			{keys, "is damaged", cut}, {keys, "no such file", nil}, {keys, "from another backup", from(other.Dir + "/keys.json")},
 		} {
 			whole := must.Get(os.ReadFile(d.path))
-			if b.must(os.Remove(d.path)); d.damage != nil {
+			b.must(os.Remove(d.path))
+			if d.damage != nil {
 				b.must(os.WriteFile(d.path, d.damage(bytes.Clone(whole)), 0o600))
 			}
 			_, err := backup.Verify(b.ctx, b.Dir)
@@ -190,7 +192,8 @@ func TestABackupAndARestoreGoOnWhereTheyStopped(t *testing.T) {
 		c.mustFail("the other shard", b.take("lapsed", client.Shard{I: 2, N: 2}), "no longer holds the instant")
 		c.mustFail("another name", b.take("n", half), `unfinished backup named "lapsed"`)
 		stale := b.parts()[0]
-		if b.must(b.take("", client.Shard{})); slices.Contains(b.parts(), stale) {
+		b.must(b.take("", client.Shard{}))
+		if slices.Contains(b.parts(), stale) {
 			c.Fatalf("a backup that began again has kept %s", stale)
 		}
 
@@ -201,7 +204,8 @@ func TestABackupAndARestoreGoOnWhereTheyStopped(t *testing.T) {
 		early := b.parts()
 		before := must.Get(os.Stat(early[0]))
 		b.writeLater()
-		if b.must(b.take("", client.Shard{})); !os.SameFile(before, must.Get(os.Stat(early[0]))) {
+		b.must(b.take("", client.Shard{}))
+		if !os.SameFile(before, must.Get(os.Stat(early[0]))) {
 			c.Fatalf("%s was fetched again", early[0])
 		}
 		b.wantNothingHeld()
@@ -289,7 +293,8 @@ func TestABackupHasATableThatWasCreatedJustBeforeItsInstant(t *testing.T) {
 			written <- must.Get(b.Client.Commit(b.ctx, client.Put("late", []byte(laterRow)), client.Put("notes", []byte(laterRow))))
 		})
 		taken, err := backup.Take(b.ctx, b.Job, "")
-		if b.must(err); <-written < taken.SnapshotTS && !slices.Contains(taken.Tables, "late") {
+		b.must(err)
+		if <-written < taken.SnapshotTS && !slices.Contains(taken.Tables, "late") {
 			c.Fatalf("the backup has half of a transaction, in the tables %v", taken.Tables)
 		}
 	})
@@ -305,7 +310,8 @@ func TestABackupGetsItsInstantWhileTablesKeepComing(t *testing.T) {
 		}
 		go func() { _, err := b.Client.BeginBackup(b.ctx, client.BackupRequest{Snapshot: "all"}); done <- err }()
 		for i, next := 0, must.Get(b.Client.Table(b.ctx, "empty")); len(done) == 0; i++ {
-			if next.Name = fmt.Sprint("next", i); i == 30 {
+			next.Name = fmt.Sprint("next", i)
+			if i == 30 {
 				c.Fatalf("the backup is still waiting")
 			}
 			b.must(b.Client.CreateTable(b.ctx, next))
@@ -339,7 +345,8 @@ func TestANamedBackupBeginsAgainOnceItsLeaseHasRunOut(t *testing.T) {
 		for range 2 {
 			c.mustFail("the last shard", b.take("n", second), "run shards 1/2 again")
 		}
-		if b.must(b.take("n", first)); slices.Contains(b.parts(), stale) {
+		b.must(b.take("n", first))
+		if slices.Contains(b.parts(), stale) {
 			c.Fatalf("a backup that began again has kept %s", stale)
 		}
 		b.wantNothingHeld()
@@ -367,7 +374,8 @@ func TestANamedBackupKeepsPartsThatMayStillBeNeeded(t *testing.T) {
 			b := c.toBackUp(t)
 			defer b.Client.Close()
 			b.Dir, b.LeaseSeconds = dir, new(20.0)
-			if story(b); !slices.Equal(b.parts(), kept) {
+			story(b)
+			if !slices.Equal(b.parts(), kept) {
 				c.Fatalf("the folder has %v, and had %v", b.parts(), kept)
 			}
 		})

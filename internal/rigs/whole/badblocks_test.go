@@ -130,7 +130,8 @@ func TestBadBlocksOnEveryNodeCostOnlyTheRowsThatARecoveryNames(t *testing.T) {
 				}
 			}
 			var count struct{ Rows int }
-			if c.Must(func(m *Machine) error { return m.Call(http.MethodPost, "/v1/tables/memos/count", "", &count) }); count.Rows != rows-missing {
+			c.Must(func(m *Machine) error { return m.Call(http.MethodPost, "/v1/tables/memos/count", "", &count) })
+			if count.Rows != rows-missing {
 				c.Fatalf("the totals have %d rows, and %d can be read", count.Rows, rows-missing)
 			}
 			t.Logf("%d nodes: %d recoveries lost %d rows", nodes, len(state.Recovered), missing)
@@ -243,7 +244,8 @@ func TestADamagedNodeIsKeptWhileItHasTheLastCopyOfARow(t *testing.T) {
 		c.Clients.Rest(false)
 		c.AwaitWhole()
 		var got struct{ Row struct{ Memo string } }
-		if c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/tables/memos/row?id=50", "", &got) }); got.Row.Memo != table.may[50][0] {
+		c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/tables/memos/row?id=50", "", &got) })
+		if got.Row.Memo != table.may[50][0] {
 			c.Fatalf("the row is %.20q", got.Row.Memo)
 		}
 	})

@@ -149,7 +149,8 @@ func (s *changing) pullChanges(during func()) {
 	}
 	during()
 	pulls.Wait()
-	if s.check(errors.Join(failures...)); s.Logged("does not match its totals") > 0 {
+	s.check(errors.Join(failures...))
+	if s.Logged("does not match its totals") > 0 {
 		s.Fatalf("changes were right only at a later try")
 	}
 }

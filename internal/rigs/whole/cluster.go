@@ -86,7 +86,8 @@ func (c *Cluster) Publish() {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.names = names; c.Clients != nil {
+	c.names = names
+	if c.Clients != nil {
 		c.Clients.SetNodes(c.urls())
 	}
 }

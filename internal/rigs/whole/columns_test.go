@@ -34,7 +34,8 @@ func (c *Cluster) newNotes() notes {
 	}}))
 	var ops []client.Op
 	for line := range bytes.Lines(noteLines(firstNote)) {
-		if ops = append(ops, client.Put("notes", line)); len(ops) == 500 {
+		ops = append(ops, client.Put("notes", line))
+		if len(ops) == 500 {
 			_, err := n.client.Commit(context.Background(), ops...)
 			c.check(err)
 			ops = nil
@@ -72,7 +73,8 @@ func (n notes) export(snapshot string) client.Export {
 
 func (n notes) mustHold(e client.Export, form string) {
 	got, err := n.fetch(e)
-	if n.check(err); !bytes.Equal(got, noteLines(form)) {
+	n.check(err)
+	if !bytes.Equal(got, noteLines(form)) {
 		n.Fatalf("an export of %q has %d bytes, from %.300s, and should have rows like %s", e.Snapshot, len(got), got, form)
 	}
 }
@@ -119,7 +121,8 @@ func TestAnExportKeepsTheColumnsOfItsInstant(t *testing.T) {
 				time.Sleep(20 * time.Second)
 				for snapshot, form := range map[string]string{"before": firstNote, "between": bareNote, "": laterNote} {
 					e, err := plain(snapshot)
-					if c.check(err); e.Preparing() {
+					c.check(err)
+					if e.Preparing() {
 						c.Fatalf("an export of %q is preparing, though its client cannot wait", snapshot)
 					}
 					n.mustHold(e, form)
@@ -157,7 +160,8 @@ func TestAGrantMeansTheColumnsThatItWasGivenOn(t *testing.T) {
 		_, err := picky.client.StartExport(ctx, client.NewIdempotencyKey(), client.ExportRequest{Table: "notes", Snapshot: "before"})
 		c.mustFail("a condition on a later column", err, "does not cover table")
 		_, err = n.client.AlterTable(ctx, "notes", dropMemo)
-		if c.mustFail("dropping a column that a grant tests", err, `key "picky"`); client.CodeOf(err) != client.InUse {
+		c.mustFail("dropping a column that a grant tests", err, `key "picky"`)
+		if client.CodeOf(err) != client.InUse {
 			c.Fatalf("its code is %s", client.CodeOf(err))
 		}
 	})
@@ -241,7 +245,8 @@ func TestChangesSpanAChangeOfColumnsThatTheyDoNotShow(t *testing.T) {
 		}
 		req.Columns = []string{"id", "pad"}
 		got, err := n.fetch(must.Get(n.client.CreateExport(ctx, req)))
-		if c.check(err); string(got) != `{"_op":"upsert","id":2,"pad":"new"}`+"\n"+`{"_op":"delete","id":9000,"pad":null}`+"\n" {
+		c.check(err)
+		if string(got) != `{"_op":"upsert","id":2,"pad":"new"}`+"\n"+`{"_op":"delete","id":9000,"pad":null}`+"\n" {
 			c.Fatalf("the changes are %.300s", got)
 		}
 	})
@@ -286,7 +291,8 @@ func TestEveryNodeShowsAnAddedColumnOnceThatIsAnswered(t *testing.T) {
 		c.Must(add)
 		for _, m := range slices.Concat(behind, c.Storage) {
 			var row map[string]any
-			if Await(failoverTime, func() bool { row = read(m); return row != nil }); len(row) != 3 {
+			Await(failoverTime, func() bool { row = read(m); return row != nil })
+			if len(row) != 3 {
 				c.Fatalf("after the answer, %v serves %v", m, row)
 			}
 		}
@@ -302,10 +308,12 @@ func TestAPartnersTagChangesOnlyWithWhatItSees(t *testing.T) {
 		defer partner.Close()
 		tag := func() string { return must.Get(partner.TaggedTables(ctx))[0].ETag }
 		first := tag()
-		if n.alter(dropMemo); tag() != first {
+		n.alter(dropMemo)
+		if tag() != first {
 			c.Fatalf("the tag shows that a hidden column was dropped")
 		}
-		if n.alter(client.TableChange{Drop: []string{"pad"}}); tag() == first {
+		n.alter(client.TableChange{Drop: []string{"pad"}})
+		if tag() == first {
 			c.Fatalf("the tag is the same without a column that the partner saw")
 		}
 	})

@@ -58,7 +58,8 @@ func (c *conn) wake() {
 func (n *network) await(signal <-chan struct{}, times ...time.Time) {
 	n.mu.Unlock()
 	defer n.mu.Lock()
-	if times = slices.DeleteFunc(times, time.Time.IsZero); len(times) == 0 {
+	times = slices.DeleteFunc(times, time.Time.IsZero)
+	if len(times) == 0 {
 		<-signal
 		return
 	}
@@ -124,7 +125,8 @@ func (c *conn) take(p []byte) (n int, _ error) {
 	for n < len(p) && len(c.inbox) > 0 && c.inbox[0].end == nil && passed(c.inbox[0].due) {
 		first := &c.inbox[0]
 		copied := copy(p[n:], first.data)
-		if n, first.data = n+copied, first.data[copied:]; len(first.data) == 0 {
+		n, first.data = n+copied, first.data[copied:]
+		if len(first.data) == 0 {
 			c.inbox = c.inbox[1:]
 		}
 	}
@@ -147,7 +149,8 @@ func (c *conn) Write(p []byte) (int, error) {
 		case passed(c.writeBy):
 			return 0, c.fail("write", os.ErrDeadlineExceeded)
 		case far.closed && c.reachesPeer():
-			if c.reset = true; !far.vanished.IsZero() {
+			c.reset = true
+			if !far.vanished.IsZero() {
 				far.send(packet{end: syscall.ECONNRESET})
 			}
 			return len(p), nil
@@ -162,7 +165,8 @@ func (c *conn) Write(p []byte) (int, error) {
 func (c *conn) send(p packet) {
 	far := c.peer
 	p.due = time.Now().Add(c.net.latency(c.owner.host, far.owner.host))
-	if far.inbox, far.unread = append(far.inbox, p), far.unread+len(p.data); len(far.inbox) == 1 {
+	far.inbox, far.unread = append(far.inbox, p), far.unread+len(p.data)
+	if len(far.inbox) == 1 {
 		wait.Signal(far.readable)
 	}
 }
@@ -181,7 +185,8 @@ func (c *conn) close(vanish bool) {
 	c.closed = true
 	delete(c.owner.conns, c)
 	if vanish {
-		if c.vanished = time.Now(); !c.net.carries(c.owner.host, c.peer.owner.host) { // what it had yet to get across is lost
+		c.vanished = time.Now()
+		if !c.net.carries(c.owner.host, c.peer.owner.host) { // what it had yet to get across is lost
 			c.peer.inbox, c.peer.unread = nil, 0
 		}
 	} else {

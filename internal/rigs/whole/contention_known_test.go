@@ -38,7 +38,8 @@ func TestWritesThatFightOverRowsKeepTheSuitesLimitWhenRoundsAreSlow(t *testing.T
 			}
 			writing.Wait()
 		}
-		if offer(); late.Load() > 0 {
+		offer()
+		if late.Load() > 0 {
 			c.Fatalf("%d writes were late or refused while rounds were quick", late.Load())
 		}
 		for _, m := range c.Storage {

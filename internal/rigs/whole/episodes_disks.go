@@ -62,7 +62,8 @@ func (l *Life) oldDiskInChange() {
 	}
 	l.Silence(away)
 	l.outlastOrNot()
-	if retake(); len(m) < 6 && l.oneIn(2) {
+	retake()
+	if len(m) < 6 && l.oneIn(2) {
 		l.successor(away).Start()
 	} else {
 		l.Mend()
@@ -116,7 +117,8 @@ func (l *Life) oldDisksShown() {
 	l.Clients.Write(failoverTime)
 	l.Clients.Read()
 	restore()
-	if l.Mend(); l.WholeWithin(failoverTime) != nil {
+	l.Mend()
+	if l.WholeWithin(failoverTime) != nil {
 		l.Export[0].Harmed = true // it may have heard of the runs that are now undone
 		l.Vouch()
 	}

@@ -31,7 +31,8 @@ func (l *Life) move() {
 	l.End(old)
 	fresh := l.successor(old)
 	fresh.PutBack(old.Image())
-	if fresh.Harmed = old.Harmed; l.oneIn(2) {
+	fresh.Harmed = old.Harmed
+	if l.oneIn(2) {
 		fresh.TakeName(old.Name())
 	}
 	l.Retire(old)
@@ -60,7 +61,8 @@ func (l *Life) moveAll() {
 	}
 	l.Storm(l.Rand.IntN(3), l.Machines())
 	l.Mend()
-	if l.AwaitWhole(); l.oneIn(2) {
+	l.AwaitWhole()
+	if l.oneIn(2) {
 		for _, old := range originals {
 			old.Start()
 		}
@@ -77,7 +79,8 @@ func (l *Life) twin() {
 	original, peers, name := m[0], m[1:], m[0].Name()
 	twin := l.successor(original)
 	twin.PutBack(l.anyImage(original))
-	if original.Harmed = true; !l.oneIn(4) {
+	original.Harmed = true
+	if !l.oneIn(4) {
 		twin.TakeName(name)
 	}
 	l.Publish()

@@ -44,7 +44,8 @@ func mustErase(t *testing.T, o Options, story func(c *Cluster, drop func())) {
 		time.Sleep(3 * time.Minute)
 		for _, m := range c.Storage {
 			var found []string
-			if m.EditDisk(func(files vfs.FS) { found = filesWith(files, Dir, []byte(droppedValue)) }); len(found) > 0 {
+			m.EditDisk(func(files vfs.FS) { found = filesWith(files, Dir, []byte(droppedValue)) })
+			if len(found) > 0 {
 				c.Fatalf("three minutes after the drop, %v has the value in %v", m, found)
 			}
 		}

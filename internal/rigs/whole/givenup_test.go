@@ -27,7 +27,8 @@ func TestAPairThatWasGivenUpStopsForGoodOnceASurvivorRuns(t *testing.T) {
 				last.Start()
 				time.Sleep(10 * time.Second)
 				c.recoverMeta(ids...)
-				if c.recoverTables(func() {}); replaced {
+				c.recoverTables(func() {})
+				if replaced {
 					c.Add(last.Role).Start()
 					c.Add(last.Role).Start()
 					c.check(c.WholeWithin(3 * time.Minute))
@@ -37,13 +38,15 @@ func TestAPairThatWasGivenUpStopsForGoodOnceASurvivorRuns(t *testing.T) {
 				for _, m := range c.Storage {
 					m.PowerOff()
 				}
-				if cutPower(0, lost...); !Await(HealTime, func() bool { return serves(lost[0]) }) {
+				cutPower(0, lost...)
+				if !Await(HealTime, func() bool { return serves(lost[0]) }) {
 					c.Fatalf("the pair does not serve, though nothing tells it from one that lost power")
 				}
 				time.Sleep(5 * time.Second)
 				for _, next := range []func(){last.Start, last.PowerOff, func() { cutPower(0, lost...) }} {
 					next()
-					if time.Sleep(6 * time.Second); slices.ContainsFunc(lost, serves) {
+					time.Sleep(6 * time.Second)
+					if slices.ContainsFunc(lost, serves) {
 						c.Fatalf("a node serves, though it was given up and a survivor has run since")
 					}
 				}

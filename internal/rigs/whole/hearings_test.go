@@ -216,7 +216,8 @@ func TestAWitnessThatWasRemovedStillShowsARollback(t *testing.T) {
 				c.mustCount(c.Storage, 0)
 				witness.Start()
 				c.awaitLogged("it is kept until you delete it")
-				if c.Retire(witness); before {
+				c.Retire(witness)
+				if before {
 					c.Remove(id)
 				}
 			})

@@ -312,7 +312,8 @@ func TestALeftoverOfARollbackIsNeverAdmitted(t *testing.T) {
 					exporter.Restart()
 				}
 				for _, m := range founders {
-					if m.Start(); !running {
+					m.Start()
+					if !running {
 						time.Sleep(4 * time.Second)
 					}
 				}

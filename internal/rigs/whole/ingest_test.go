@@ -112,7 +112,8 @@ func TestALoadGivesEveryReplicaAndObserverItsRowsWithoutASnapshot(t *testing.T) 
 		b.must("half of the parts", b.send(b.parts[3:]...))
 		c.mustFail("a finish", b.finish(), `no part has been stored from the table's start to {"id":150}`)
 		time.Sleep(time.Second)
-		if b.must("all of the parts", b.run()); b.reads.Load() != parts {
+		b.must("all of the parts", b.run())
+		if b.reads.Load() != parts {
 			c.Fatalf("%d parts were sent", b.reads.Load())
 		}
 		b.check()
@@ -239,7 +240,8 @@ func TestAPartMovesOnFromABuilderWhoseDiskFills(t *testing.T) {
 		go func() { done <- b.run() }()
 		time.Sleep(time.Second / 2)
 		c.Export[0].setFreeBytes(diskBytes / 6)
-		if b.must("the load", <-done); b.reads.Load() == 5 {
+		b.must("the load", <-done)
+		if b.reads.Load() == 5 {
 			c.Fatalf("no part had to be sent again")
 		}
 		c.Export[0].setFreeBytes(freeBytes)
@@ -281,7 +283,8 @@ func TestABadBitOnABuildersDiskReachesNoReplica(t *testing.T) {
 			return err
 		}
 		b.must("the load", b.run())
-		if b.check(); flipped != 1 || b.reads.Load() != 2 {
+		b.check()
+		if flipped != 1 || b.reads.Load() != 2 {
 			c.Fatalf("%d files were spoilt, and the part was sent %d times", flipped, b.reads.Load())
 		}
 	})
@@ -296,7 +299,8 @@ func TestANodeThatMissedALoadIsSentItsRows(t *testing.T) {
 		absent.Kill()
 		b.must("the load", b.run())
 		absent.Start()
-		if c.AwaitWhole(); c.Logged("installed a replica") == copies {
+		c.AwaitWhole()
+		if c.Logged("installed a replica") == copies {
 			c.Fatalf("the node has a replica that nobody has sent it")
 		}
 		b.check()

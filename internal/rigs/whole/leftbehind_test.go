@@ -76,7 +76,8 @@ func (c *Cluster) forgetCounts(away func(*Machine), running bool) (witness *Mach
 	time.Sleep(30 * time.Second) // so that the image lacks nothing of the clients'
 	witness, others = c.Storage[0], slices.Clone(c.Storage[1:])
 	forgetful, absent := others[0], others[1]
-	if absent.PowerOff(); !running {
+	absent.PowerOff()
+	if !running {
 		forgetful.Kill()
 	}
 	image := forgetful.Image()
@@ -117,7 +118,8 @@ func TestAWitnessThatReturnsAfterAWrongVouchKeepsItsWrites(t *testing.T) {
 					witness, others := c.forgetCounts(map[string]func(*Machine){
 						"off": (*Machine).PowerOff, "paused": (*Machine).Pause, "cut": func(m *Machine) { c.Isolate(m, c.Export[0]) },
 					}[how], running)
-					if c.goOnByAVouch(others); how != "cut" { // the export node has shown the loss, so that word only accepts it
+					c.goOnByAVouch(others)
+					if how != "cut" { // the export node has shown the loss, so that word only accepts it
 						c.mustOnlyRead(5, 5*time.Second)
 						c.goOnByAVouch(others)
 					}
@@ -248,7 +250,8 @@ func TestANodeThatMissedATrueVouchReturnsWithItsData(t *testing.T) {
 		c.goOnByAVouch(c.Storage[:2])
 		c.MustServe(failoverTime)
 		c.Mend()
-		if c.AwaitWhole(); c.ID(late) != id {
+		c.AwaitWhole()
+		if c.ID(late) != id {
 			c.Fatalf("node %d has been rebuilt", id)
 		}
 	})
@@ -384,7 +387,8 @@ func TestAWitnessKeepsEvenAWriteThatWasTheOnlyOneSinceTheImage(t *testing.T) {
 					c.Mend()
 					c.AwaitWhole()
 					rows := c.rescued(witness, "counter")
-					if unmarked = rows == ""; !unmarked {
+					unmarked = rows == ""
+					if !unmarked {
 						if !fivePending.MatchString(rows) {
 							c.mustHaveKeptFive(witness)
 						}
@@ -404,7 +408,8 @@ func TestAWitnessKeepsEvenAWriteThatWasTheOnlyOneSinceTheImage(t *testing.T) {
 func untilUnmarked(t *testing.T, options Options, story func(*Cluster) (unmarked bool)) {
 	needLongStories(t)
 	for unmarked := false; !unmarked && !t.Failed(); {
-		if options.Seed++; options.Seed > 32 {
+		options.Seed++
+		if options.Seed > 32 {
 			t.Fatal("the witness always had a mark")
 		}
 		Run(t, options, func(c *Cluster) { unmarked = story(c) })
@@ -465,7 +470,8 @@ func TestAWitnessKeepsTheLastChangeOfTheCatalogThatTwoDisksForgotWithNoVouch(t *
 		time.Sleep(20 * time.Second)
 		c.addCounter("later")
 		witness.Start()
-		if time.Sleep(20 * time.Second); c.Logged("this node does not serve") > 0 { // it has marks, and shows the rollback
+		time.Sleep(20 * time.Second)
+		if c.Logged("this node does not serve") > 0 { // it has marks, and shows the rollback
 			for range 3 { // for the waiver, for the doubt, and for the ranges that need the witness
 				c.Vouch()
 				time.Sleep(10 * time.Second)
@@ -491,7 +497,8 @@ func TestAWitnessThatRestartsBesideTwoOldDisksKeepsItsLastWrite(t *testing.T) {
 			witness.SetDelay(100 * time.Millisecond)
 			c.cutPowerAndStart(c.Storage...)
 			var keys json.RawMessage
-			if time.Sleep(20 * time.Second); c.Logged("this node's disk has gone back") > 1 {
+			time.Sleep(20 * time.Second)
+			if c.Logged("this node's disk has gone back") > 1 {
 				c.Vouch()
 				return
 			}
@@ -511,7 +518,8 @@ func TestAWitnessThatIsRebuiltBeforeItReturnsKeepsItsLastWrite(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		witness.EditDisk(markBadBlock)
 		witness.Start()
-		if time.Sleep(20 * time.Second); c.Logged("this node does not serve") > 0 { // it has marks, and shows the rollback
+		time.Sleep(20 * time.Second)
+		if c.Logged("this node does not serve") > 0 { // it has marks, and shows the rollback
 			for range 3 {
 				c.Vouch()
 				time.Sleep(10 * time.Second)
@@ -539,7 +547,8 @@ func TestANodeThatMissedATrueVouchKeepsNoFileOfWritesThatTheClusterHas(t *testin
 		c.count(Without(c.Storage, late), "later", 2)
 		c.Mend()
 		c.AwaitWhole()
-		if time.Sleep(failoverTime); discards(late) != "" {
+		time.Sleep(failoverTime)
+		if discards(late) != "" {
 			c.Fatalf("it has kept %q", discards(late))
 		}
 	})

@@ -21,7 +21,8 @@ var (
 func TestRandomLives(t *testing.T) {
 	episodes := Episodes
 	if names := strings.Split(*only, ","); *only != "" {
-		if episodes = Named(names...); len(episodes) != len(names) {
+		episodes = Named(names...)
+		if len(episodes) != len(names) {
 			t.Fatalf("not all of %q are episodes", names)
 		}
 	}

@@ -28,7 +28,8 @@ func (l *logbook) add(who, message, details string) {
 	defer l.mu.Unlock()
 	l.counts[message]++
 	line := fmt.Sprintf("%8.3f %-5s %s%s", time.Since(l.began).Seconds(), who, message, details)
-	if fmt.Fprintln(l.out, line); l.alarms[who] == "" && alarming.MatchString(message) {
+	fmt.Fprintln(l.out, line)
+	if l.alarms[who] == "" && alarming.MatchString(message) {
 		l.alarms[who] = line
 	}
 }

@@ -115,7 +115,8 @@ func (m *Machine) startWith(carryover string) {
 	if m.process != nil {
 		return
 	}
-	if m.orders++; m.off {
+	m.orders++
+	if m.off {
 		m.off = false
 		m.clocks.boot()
 	}
@@ -214,14 +215,16 @@ func (m *Machine) exited(p *process, err error) {
 // end ends the process, if one runs. Its sockets go first, so that the disk has whatever it has acknowledged.
 func (m *Machine) end(powerCut bool) {
 	m.orders++
-	if m.off = m.off || powerCut; m.process == nil {
+	m.off = m.off || powerCut
+	if m.process == nil {
 		m.cluster.net.change(func() { m.host.on = !m.off })
 		return
 	}
 	p := m.process
 	m.process = nil
 	p.ended.Store(true)
-	if p.sockets.end(powerCut); powerCut {
+	p.sockets.end(powerCut)
+	if powerCut {
 		m.stored = p.disk.afterPowerCut(m.rng)
 	} else {
 		m.stored = p.disk.afterKill()
@@ -267,7 +270,8 @@ func (m *Machine) Stop() {
 // endAfter does something to the process, and reports whether that has ended within a limit.
 func (m *Machine) endAfter(order string, limit time.Duration, cause func(*process)) bool {
 	var p *process
-	if m.do(order, func() { p = m.process }); p == nil {
+	m.do(order, func() { p = m.process })
+	if p == nil {
 		return true
 	}
 	cause(p)
@@ -320,7 +324,8 @@ func (m *Machine) SetDelay(delay time.Duration) {
 // Image returns the disk as a snapshot of the volume would have it. The node may be running.
 func (m *Machine) Image() (image Image) {
 	m.do("take an image", func() {
-		if image = m.stored; m.process != nil {
+		image = m.stored
+		if m.process != nil {
 			image = m.process.disk.afterPowerCut(m.rng)
 		}
 	})

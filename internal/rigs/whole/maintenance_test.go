@@ -109,7 +109,8 @@ func TestAFinishThatMeetsAFaultHappensEverywhereOrNowhere(t *testing.T) {
 			go func() { _, err := leader.finishUpgrade(); answered <- err }()
 			time.Sleep(time.Duration(seed*seed) * 30 * time.Millisecond)
 			other.Harmed = true
-			if other.PowerOff(); seed%2 == 0 {
+			other.PowerOff()
+			if seed%2 == 0 {
 				leader.PowerOff()
 			}
 			other.install(thisRelease)
@@ -118,7 +119,8 @@ func TestAFinishThatMeetsAFaultHappensEverywhereOrNowhere(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			c.rollTo(nextRelease, other)
 			version := c.Status().ClusterVersion
-			if c.mustRunAt(base.Version(version)); err == nil && version != int(nextRelease) {
+			c.mustRunAt(base.Version(version))
+			if err == nil && version != int(nextRelease) {
 				c.Fatalf("a finish that was answered has been undone")
 			}
 			outcomes[version]++
@@ -189,7 +191,8 @@ func TestStatusShowsWhatRepairHasLeftToCopy(t *testing.T) {
 			c.Fatalf("the replicas have nowhere to go, and yet there is a forecast: %+v", repair)
 		}
 		c.Add(meta.StorageNode).Start()
-		if c.AwaitWhole(); c.Status().Repair != (client.Repair{}) {
+		c.AwaitWhole()
+		if c.Status().Repair != (client.Repair{}) {
 			c.Fatalf("a whole cluster has a backlog")
 		}
 	})

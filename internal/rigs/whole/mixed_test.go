@@ -171,7 +171,8 @@ func (m *mixture) snapshot() {
 	name := fmt.Sprint("step-", m.step)
 	_, err := m.admin.CreateSnapshot(m.ctx, client.SnapshotRequest{Name: name, Tables: []string{mixedTable}})
 	m.check(err)
-	if m.snapshots = append(m.snapshots, modelInstant{name, m.table.clone()}); len(m.snapshots) < 2 {
+	m.snapshots = append(m.snapshots, modelInstant{name, m.table.clone()})
+	if len(m.snapshots) < 2 {
 		return
 	}
 	earlier := m.snapshots[0]
@@ -204,7 +205,8 @@ func (m *mixture) replace() {
 	m.table = newModelTable(m.step, m.table.columns)
 	m.table.put(0, m.step)
 	m.table.put(m.Rand.IntN(modelRows), m.step)
-	if m.check(m.admin.SendParts(m.ctx, load, []client.LoadPart{partOf("", "", m.table.text())}, nil)); m.Rand.IntN(2) == 0 {
+	m.check(m.admin.SendParts(m.ctx, load, []client.LoadPart{partOf("", "", m.table.text())}, nil))
+	if m.Rand.IntN(2) == 0 {
 		m.alter()
 	}
 	if written {
@@ -243,7 +245,8 @@ func (m *mixture) restoreAs(shard client.Shard) {
 	choice.ReviveColumns, choice.DiscardWrites = revives, m.halfRestored // other steps have come since the half
 	m.halfRestored = shard.N > 0
 	_, err := backup.Restore(m.ctx, m.job(from.name, shard), choice)
-	if m.check(err); shard.N == 0 {
+	m.check(err)
+	if shard.N == 0 {
 		m.table = next
 	}
 }
@@ -276,7 +279,8 @@ func (m *mixture) wantExport(as *client.Client, req client.ExportRequest, want s
 func (m *mixture) compare() {
 	for _, at := range append([]modelInstant{{"", m.table}}, m.snapshots...) {
 		req := client.ExportRequest{Snapshot: at.name}
-		if m.wantExport(m.admin, req, at.text()); m.hasGrant {
+		m.wantExport(m.admin, req, at.text())
+		if m.hasGrant {
 			m.wantExport(m.partner, req, at.only(m.granted).text())
 		} else {
 			_, err := m.export(m.partner, req)

@@ -63,7 +63,8 @@ func (s *sliced) scannedInANight(voters []*Machine, during func()) int {
 	s.check(err)
 	s.pullSlices(8, during)
 	csv, err := s.fetch(s.start(base.CSV, schema.Slice{}))
-	if s.check(err); !bytes.Equal(csv, s.want(base.CSV, schema.Slice{})) {
+	s.check(err)
+	if !bytes.Equal(csv, s.want(base.CSV, schema.Slice{})) {
 		s.Fatalf("the two formats have other rows")
 	}
 	return s.sumOf(scans, voters...) - before

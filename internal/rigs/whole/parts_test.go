@@ -78,7 +78,8 @@ func (s *sliced) decoded(nodes []string, e client.Export) (text []byte, parts []
 			if err != nil || p.Offset != size {
 				return nil, nil, fmt.Errorf("part %d, at %d after %d bytes: %w", len(parts), p.Offset, size, err)
 			}
-			if text, parts, size = append(text, lines...), append(parts, p), size+p.Bytes; len(parts) > 1 {
+			text, parts, size = append(text, lines...), append(parts, p), size+p.Bytes
+			if len(parts) > 1 {
 				_, err := s.client.AwaitExport(ctx, e, nil)
 				if err = errors.Join(err, s.client.ConfirmProgress(ctx, e.ID, size)); err != nil {
 					return nil, nil, err
@@ -88,7 +89,8 @@ func (s *sliced) decoded(nodes []string, e client.Export) (text []byte, parts []
 	}
 	if e, err = s.client.AwaitExport(ctx, e, nil); err == nil && e.Format != "parquet" {
 		for p, err := range s.client.Parts(ctx, e.ID) {
-			if parts = append(parts, p); err != nil {
+			parts = append(parts, p)
+			if err != nil {
 				return nil, nil, err
 			}
 		}
@@ -96,7 +98,8 @@ func (s *sliced) decoded(nodes []string, e client.Export) (text []byte, parts []
 			decoder := must.Get(zstd.NewReader(nil))
 			defer decoder.Close()
 			for _, p := range parts {
-				if size += p.Bytes; size > int64(len(text)) || fmt.Sprintf("%x", sha256.Sum256(text[p.Offset:size])) != p.SHA256 {
+				size += p.Bytes
+				if size > int64(len(text)) || fmt.Sprintf("%x", sha256.Sum256(text[p.Offset:size])) != p.SHA256 {
 					return nil, nil, fmt.Errorf("the bytes up to %d are listed as %+v", size, p)
 				}
 			}
@@ -154,7 +157,8 @@ func (s *sliced) pullEncoded(random int, during func()) {
 	}
 	during()
 	pulls.Wait()
-	if s.check(errors.Join(failures...)); s.Logged("has other bytes") > 0 {
+	s.check(errors.Join(failures...))
+	if s.Logged("has other bytes") > 0 {
 		s.Fatalf("a part came out differently when it was made again")
 	}
 }
@@ -177,7 +181,8 @@ func TestPartsOutliveEveryExportNodeAndTheMetaLeader(t *testing.T) {
 		cuts := []schema.Slice{{}, {Where: []schema.Condition{{Column: "bool_or_null", Op: schema.IsNotNull}}}}
 		listOf := func(e client.Export, slice schema.Slice) string {
 			text, parts, err := s.decoded(c.urls(), e)
-			if c.check(err); !bytes.Equal(text, s.want(base.NDJSON, slice)) || len(parts) < 3 {
+			c.check(err)
+			if !bytes.Equal(text, s.want(base.NDJSON, slice)) || len(parts) < 3 {
 				c.Fatalf("%d parts have other rows than the plain export, or are too few", len(parts))
 			}
 			for i := range parts {
@@ -244,7 +249,8 @@ func TestPartsHaveTheColumnsOfTheirInstant(t *testing.T) {
 		c.Export[0].Restart() // so that all parts are made again, under other columns
 		for form, e := range exports {
 			got, _, err := n.decoded(c.urls(), e)
-			if c.check(err); !bytes.Equal(got, noteLines(form)) {
+			c.check(err)
+			if !bytes.Equal(got, noteLines(form)) {
 				c.Fatalf("the parts begin with %.300s, and should have rows like %s", got, form)
 			}
 		}

@@ -15,7 +15,8 @@ const counterRow = "/v1/tables/counter/row?id=1"
 func (c *Cluster) besideTheMetaLeader() (two []*Machine, leader *Machine, rest []*Machine) {
 	for range 10 {
 		two, _ = c.countersMajority()
-		if leader = c.Oracle(); !slices.Contains(two, leader) {
+		leader = c.Oracle()
+		if !slices.Contains(two, leader) {
 			return two, leader, Without(Without(c.Storage, two...), leader)
 		}
 		leader.Restart()

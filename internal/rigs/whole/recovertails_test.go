@@ -151,7 +151,8 @@ func (c *Cluster) recoverAndName(table string) client.LostRange {
 	c.recoverAll(func() {})
 	c.Must(func(m *Machine) error { return m.Call(http.MethodGet, "/v1/tables/"+table+"/recovery", "", &after) })
 	planned, done := before.Lost[0], after.Recovered[0]
-	if planned.Plan, planned.Done = done.Plan, true; !reflect.DeepEqual(planned, done) {
+	planned.Plan, planned.Done = done.Plan, true
+	if !reflect.DeepEqual(planned, done) {
 		c.Fatalf("the plan was %+v, and the record is %+v", planned, done)
 	}
 	return done
@@ -186,7 +187,8 @@ func TestARecoveryLeavesEachTransactionWholeOrNamesIt(t *testing.T) {
 		time.Sleep(50 * time.Millisecond) // every replica has its prepare, and none has logged its commit
 		holders[2].PowerOff()
 		ts, err := commitOnce(holders[:2], "both", addOne("counter"), addOne(tables[0]))
-		if time.Sleep(2 * time.Second); err != nil {
+		time.Sleep(2 * time.Second)
+		if err != nil {
 			c.Fatalf("count: %v", err)
 		}
 		holders[0].PowerOff()

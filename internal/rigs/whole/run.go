@@ -146,7 +146,8 @@ func (c *Cluster) tell(story func(*Cluster)) (o Outcome) {
 		o.Err = errors.Join(o.Err, errors.New("a leader has said that a follower lost entries, though no disk was harmed"))
 	}
 	for _, m := range c.all {
-		if m.PowerOff(); !m.Harmed && c.log.alarm(m.label) != "" {
+		m.PowerOff()
+		if !m.Harmed && c.log.alarm(m.label) != "" {
 			o.Err = errors.Join(o.Err, fmt.Errorf("a sound node has raised an alarm: %s", c.log.alarm(m.label)))
 		}
 	}

@@ -70,7 +70,8 @@ func TestASlowWriteDoesNotLandBeneathARead(t *testing.T) {
 		var lastWithout uint64
 		for len(written) == 0 {
 			var got counts
-			if must.Do(two[0].Call(http.MethodGet, bothWays[0].path, "", &got)); got.Rows[0].Row.N == 0 {
+			must.Do(two[0].Call(http.MethodGet, bothWays[0].path, "", &got))
+			if got.Rows[0].Row.N == 0 {
 				lastWithout = got.TS
 			}
 			time.Sleep(time.Millisecond)

@@ -187,7 +187,8 @@ func TestASliceOutlivesEveryExportNodeAndTheMetaLeader(t *testing.T) {
 			c.Fatalf("the slice has only %d pieces", len(pieces))
 		}
 		got, err := s.fetch(e)
-		if c.check(err); !bytes.Equal(got, want) {
+		c.check(err)
+		if !bytes.Equal(got, want) {
 			c.Fatalf("the slice differs from the filtered export")
 		}
 		s.end()

@@ -78,7 +78,8 @@ func (c *Cluster) Storm(faults int, among []*Machine) {
 			c.Heal, c.Heal,
 			func() { c.CutLogs(time.Second) },
 		)
-		if c.Linger(10 * time.Second); c.oneIn(3) {
+		c.Linger(10 * time.Second)
+		if c.oneIn(3) {
 			time.Sleep(c.between(0, 8*time.Second))
 		} else if c.oneIn(12) { // long enough for the cluster to change its groups
 			time.Sleep(c.between(20*time.Second, 40*time.Second))

@@ -68,7 +68,8 @@ func fillLoad(machines []*Machine, load client.Load, rows string) error {
 		}
 		path := "/v1/loads/" + load.ID + "/parts"
 		err := m.Call(http.MethodPost, path, "{}", &part)
-		if path += "/" + part.ID; err == nil && !part.Stored {
+		path += "/" + part.ID
+		if err == nil && !part.Stored {
 			err = m.Call(http.MethodPost, path+"/rows?batch=0", rows, nil)
 		}
 		for err == nil && !part.Stored {
@@ -132,7 +133,8 @@ func TestSwapsInAStormShowNoOldRowAndApplyNothingTwice(t *testing.T) {
 			repeat(0, func(i int) error {
 				id, ops, via := fmt.Sprint(n, "-", i), []string{addOne("counter"), addOne("tally")}[:1+i%2], slices.Concat(all[n:], all[:n])
 				first, err := commitOnce(via, id, ops...)
-				if tallied.Add(int64(i % 2)); err != nil {
+				tallied.Add(int64(i % 2))
+				if err != nil {
 					return err
 				}
 				time.Sleep(time.Second)

@@ -30,7 +30,8 @@ func TestVerdictsAreForgottenOnceNoRangeNeedsThem(t *testing.T) {
 		if !Await(20*time.Minute, func() bool { return c.Logged(swept) > 0 }) {
 			c.Fatalf("no verdict has been forgotten")
 		}
-		if time.Sleep(90 * time.Second); c.Logged(swept) != 1 {
+		time.Sleep(90 * time.Second)
+		if c.Logged(swept) != 1 {
 			c.Fatalf("the ranges were woken again, with no verdict left")
 		}
 		c.Clients.Rest(false)

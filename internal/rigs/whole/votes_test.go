@@ -79,7 +79,8 @@ func TestOnlyANodeThatStaysDownLosesItsVotes(t *testing.T) {
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
 		away := c.Storage[2]
 		away.Kill()
-		if time.Sleep(12 * time.Second); c.fewestVoters() != 3 {
+		time.Sleep(12 * time.Second)
+		if c.fewestVoters() != 3 {
 			c.Fatalf("a range has lost a voter whose node may only be restarting")
 		}
 		time.Sleep(outageTime - 12*time.Second)
@@ -144,7 +145,8 @@ func (c *Cluster) replaceGivenUp(old *Machine, id uint32) {
 		c.Fatalf("node %d is still a member", id)
 	}
 	old.Start()
-	if time.Sleep(failoverTime); listed() || old.Call(http.MethodGet, "/healthz", "", nil) == nil {
+	time.Sleep(failoverTime)
+	if listed() || old.Call(http.MethodGet, "/healthz", "", nil) == nil {
 		c.Fatalf("node %d has been given up, and serves again", id)
 	}
 	c.MustServe(failoverTime)
@@ -162,7 +164,8 @@ func TestAGiveUpThatNobodyCouldRecordHoldsUnlessTheNodeIsNeeded(t *testing.T) {
 			if c.giveUpNode(id).Recorded {
 				c.Fatalf("a give-up has been recorded by a meta group that has no quorum")
 			}
-			if given.Start(); !needed {
+			given.Start()
+			if !needed {
 				third.Start()
 				c.replaceGivenUp(given, id)
 				return

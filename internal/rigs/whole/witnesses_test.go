@@ -75,7 +75,8 @@ func TestAnExportNodeShowsThatTheDisksWentBack(t *testing.T) {
 					time.Sleep(time.Second)
 					map[string]func(){"runs": func() {}, "is off": witness.Stop, "is paused": witness.Pause}[how]()
 					putBack()
-					if cutPower(0, c.Storage...); how != "runs" {
+					cutPower(0, c.Storage...)
+					if how != "runs" {
 						c.mustCount(c.Storage, 0) // nothing that they have differs from a power cut
 						time.Sleep(20 * time.Second)
 						c.Mend()
@@ -100,11 +101,13 @@ func TestAnExportNodeShowsThatTwoDisksWentBack(t *testing.T) {
 				witness, putBack := c.Export[0], imagesOf(c.Storage[:2]...)
 				witness.Harmed = true
 				c.count(c.Storage[:2], "lost", 5)
-				if time.Sleep(4 * time.Second); late {
+				time.Sleep(4 * time.Second)
+				if late {
 					witness.Pause()
 				}
 				putBack()
-				if cutPower(0, c.Storage...); late {
+				cutPower(0, c.Storage...)
+				if late {
 					c.mustCount(c.Storage, 0)
 					c.Mend()
 					time.Sleep(6 * time.Second)

@@ -57,7 +57,8 @@ func (a *Answers) Hold(key meta.KeyID, bytes int64) (sent func(), _ error) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.total -= bytes
-		if a.byKey[key] -= bytes; a.byKey[key] == 0 {
+		a.byKey[key] -= bytes
+		if a.byKey[key] == 0 {
 			delete(a.byKey, key)
 		}
 	}, nil

@@ -84,7 +84,8 @@ func (b *Bodies) takeLong(ctx context.Context, bytes int64) *semaphore.Weighted 
 func (b *Bodies) countWaiting(more int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.waiting += more; b.waiting > 0 && !b.looking {
+	b.waiting += more
+	if b.waiting > 0 && !b.looking {
 		b.looking = true
 		time.AfterFunc(lookEvery, b.breakOffLagging)
 	}
@@ -94,7 +95,8 @@ func (b *Bodies) countWaiting(more int) {
 func (b *Bodies) breakOffLagging() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.looking = b.waiting > 0; !b.looking {
+	b.looking = b.waiting > 0
+	if !b.looking {
 		return
 	}
 	for u := range b.arriving {
@@ -134,7 +136,8 @@ func (r *BodyRoom) Grow(ctx context.Context, size, whole int64, interrupt func()
 	from, bytes := r.all.modest, size
 	// One of unknown length is probably modest. It holds none of the room for the longest until it needs that.
 	if !r.Unsized || size > modestBody || !from.TryAcquire(size) {
-		if from, bytes = r.all.takeLong(ctx, whole), whole; from == nil {
+		from, bytes = r.all.takeLong(ctx, whole), whole
+		if from == nil {
 			return false
 		}
 	}

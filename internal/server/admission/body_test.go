@@ -43,7 +43,8 @@ func TestABodyLosesItsRoomOnlyIfItLagsWhileAnotherWaits(t *testing.T) {
 			time.Sleep(5 * lagTime)
 			must.Equal(t, name+": it ended while nobody waited", len(ended), 0)
 			must.Equal(t, name+": the second has room", second.Grow(t.Context(), whole, whole, nil), c.lags)
-			if must.Equal(t, name+": the first was broken off", <-ended != nil, c.lags); c.lags {
+			must.Equal(t, name+": the first was broken off", <-ended != nil, c.lags)
+			if c.lags {
 				<-interrupted
 			}
 		})

@@ -46,7 +46,8 @@ func TestManyNodesDoNotFloodARangeThatHasStalled(t *testing.T) {
 						w.Answered(1, 7, round)
 						turn.Leave(true)
 					})
-					if time.Sleep(gap); othersAnswer {
+					time.Sleep(gap)
+					if othersAnswer {
 						w.Answered(1, 8, m.delay)
 					}
 				}

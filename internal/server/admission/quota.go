@@ -50,7 +50,8 @@ func (q *Quotas[ID]) Take(id ID) bool {
 func (q *Quotas[ID]) Give(id ID) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.used[id]--; q.used[id] == 0 {
+	q.used[id]--
+	if q.used[id] == 0 {
 		delete(q.used, id)
 	}
 }

@@ -67,7 +67,8 @@ func (g *ReadGate) join(table base.TableID) Gate {
 func (g *ReadGate) part(table base.TableID) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.tables[table].reads--; g.tables[table].reads == 0 {
+	g.tables[table].reads--
+	if g.tables[table].reads == 0 {
 		delete(g.tables, table)
 	}
 }

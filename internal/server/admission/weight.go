@@ -56,7 +56,8 @@ func NewGate(scale memory.Scale) Gate {
 // Enter returns once there is room for work of some weight. The caller leaves when that has ended.
 // Work that is heavier than the whole room runs alone.
 func (g Gate) Enter(ctx context.Context, weight int64) (leave func(), _ error) {
-	switch weight = min(weight, g.size); {
+	weight = min(weight, g.size)
+	switch {
 	case Light(weight):
 		return func() {}, nil
 	case acquire(ctx, g.room, weight):

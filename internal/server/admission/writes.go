@@ -153,17 +153,20 @@ func (w *Writes) assign(t *Turn, now time.Duration) {
 // count takes a transaction in, with 1, or out, with -1.
 func (w *Writes) count(t *Turn, change int) {
 	for _, at := range t.targets {
-		if w.needing[at.Range] += change; w.needing[at.Range] == 0 {
+		w.needing[at.Range] += change
+		if w.needing[at.Range] == 0 {
 			delete(w.needing, at.Range)
 			delete(w.asked, at.Range)
 		}
 	}
 	for _, l := range t.lanes {
-		if l.users += change; l.users == 0 && l.Range != 0 {
+		l.users += change
+		if l.users == 0 && l.Range != 0 {
 			w.lanes[l.Leader] = slices.DeleteFunc(w.lanes[l.Leader], func(o *lane) bool { return o == l })
 		}
 	}
-	if w.all += change; t.ordinary {
+	w.all += change
+	if t.ordinary {
 		w.ordinary += change
 	}
 }
@@ -322,7 +325,8 @@ func (w *Writes) watch() {
 		t.stepAside()
 	}
 	for _, l := range slices.Concat(slices.Collect(maps.Values(w.lanes))...) {
-		if l.admitWaiting(now); len(l.queue) == 0 {
+		l.admitWaiting(now)
+		if len(l.queue) == 0 {
 			continue
 		}
 		if l.silent(now) {

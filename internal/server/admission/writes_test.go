@@ -77,7 +77,8 @@ func (m *model) commit(patience time.Duration, nodes ...base.NodeID) {
 		turn, err := m.Enter(context.Background(), id, 0, spread(id, nodes...))
 		if refusal, refused := errors.AsType[*base.Error](err); refused {
 			m.mu.Lock()
-			if m.refused[nodes[0]]++; m.steady() {
+			m.refused[nodes[0]]++
+			if m.steady() {
 				m.slowestRefusal = max(m.slowestRefusal, time.Since(sent))
 			}
 			m.mu.Unlock()
@@ -91,7 +92,8 @@ func (m *model) commit(patience time.Duration, nodes ...base.NodeID) {
 		}
 		turn.Leave(true)
 		m.mu.Lock()
-		if m.worstWait = max(m.worstWait, time.Since(first)); m.steady() {
+		m.worstWait = max(m.worstWait, time.Since(first))
+		if m.steady() {
 			m.waits[nodes[0]] = append(m.waits[nodes[0]], time.Since(first))
 		}
 		m.mu.Unlock()

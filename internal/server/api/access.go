@@ -46,7 +46,8 @@ func (s *server) authorize(c *call, roles []meta.Role) (err error) {
 		if err := s.refresh(c); err != nil {
 			return err
 		}
-		if key = c.view.Key(hash); key == nil {
+		key = c.view.Key(hash)
+		if key == nil {
 			return errNoKey
 		}
 		if s.Cluster.Doubts(key) {

@@ -22,7 +22,8 @@ func (s *server) beginBackup(c *call) error {
 	if err := s.refresh(c); err != nil {
 		return err
 	}
-	if snapshot.Name = req.Snapshot; refusal != nil && len(c.view.Tables) > 0 { // only a cluster without tables needs no snapshot
+	snapshot.Name = req.Snapshot
+	if refusal != nil && len(c.view.Tables) > 0 { // only a cluster without tables needs no snapshot
 		return base.Errorf(base.Unavailable, "the tables changed as the backup began: try again")
 	}
 	drops, err := s.dropsAt(c, snapshot.TS)

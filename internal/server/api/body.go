@@ -43,7 +43,8 @@ func newDownloadBody(c *call, writeHead func()) *downloadBody {
 	b := &downloadBody{w: c.w, control: http.NewResponseController(c.w), writeHead: writeHead}
 	if conn := listener.ConnOf(c.r); conn != nil {
 		_, b.sendsFiles = conn.Conn.(io.ReaderFrom)
-		if b.socket = conn.Socket(); b.socket != nil {
+		b.socket = conn.Socket()
+		if b.socket != nil {
 			rawconn.LimitUnsent(b.socket) // queued bytes would outlive an export's end, and hide a slow reader after the last write
 		}
 	}

@@ -220,7 +220,8 @@ func ifMatch(h http.Header) (tags []meta.ETag) {
 	for _, line := range h.Values("If-Match") {
 		for tag := range strings.SplitSeq(line, ",") {
 			// A proxy that compresses an answer marks its tag as weak.
-			switch tag = strings.TrimPrefix(strings.TrimSpace(tag), "W/"); tag {
+			tag = strings.TrimPrefix(strings.TrimSpace(tag), "W/")
+			switch tag {
 			case "*":
 				return nil
 			case "":

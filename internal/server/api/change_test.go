@@ -62,7 +62,8 @@ func TestADateInTheFutureIsRefusedOnEveryRoute(t *testing.T) {
 		refusals := []response{s.call(stream.Commit, 1, "k"+stream.SentMark+date, deleteOne).answerTo(1)}
 		for _, r := range n.server.routes() {
 			method, path, _ := strings.Cut(r.pattern, " ")
-			if path = regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, "1"); r.signed {
+			path = regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, "1")
+			if r.signed {
 				path = download
 			}
 			if method != http.MethodGet && (r.roles != nil || r.signed) {

@@ -23,7 +23,8 @@ func InCluster(next http.Handler, cluster func() ClusterName) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		if w.Header()["Cache-Control"] = noStore; len(name.Former) > 0 {
+		w.Header()["Cache-Control"] = noStore
+		if len(name.Former) > 0 {
 			w.Header().Set(base.FormerClustersHeader, strings.Join(name.Former, " "))
 		}
 		(&call{w: w, r: r}).replyError(base.Errorf(base.Unavailable, "this node belongs to cluster %s, and the request is for %.64q", name.Present, meant))

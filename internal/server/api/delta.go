@@ -63,7 +63,8 @@ func (s *server) delta(c *call) error {
 	var length int
 	body := newDownloadBody(c, func() {
 		gotBytes()
-		if c.w.Header().Set("Content-Length", strconv.Itoa(length)); length > 0 {
+		c.w.Header().Set("Content-Length", strconv.Itoa(length))
+		if length > 0 {
 			c.w.Header().Set(piece.ColumnsHeader, tag.String())
 		}
 		writeHead(c.w, &e, part, columnar)

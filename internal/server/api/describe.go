@@ -57,7 +57,8 @@ func (s *server) describeInFull(c *call, e *meta.Export, usage *meta.Usage) clie
 		return described
 	}
 	described.S3 = s.s3Access(c.view, e)
-	if described.Schema = schemaOf(c.view, e); e.Recipe != nil {
+	described.Schema = schemaOf(c.view, e)
+	if e.Recipe != nil {
 		described.Where, described.Grant = e.Recipe.Asked.Where, grantShown(c, e)
 	}
 	return described

@@ -108,7 +108,8 @@ func (s *server) send(c *call, e *meta.Export, file *export.File, part selection
 			return err
 		}
 		part.end, part.pageBytes = end.Offset, 0
-		if next = [2]string{"Tidemark-Complete", "true"}; part.end < file.Size() {
+		next = [2]string{"Tidemark-Complete", "true"}
+		if part.end < file.Size() {
 			next = [2]string{"Tidemark-Resume-Token", s.signer.Token(e, end)}
 		}
 	}

@@ -65,7 +65,8 @@ func (f *fakeCluster) SigningKey(context.Context) (ed25519.PrivateKey, error) {
 }
 
 func (f *fakeCluster) View() (stale *meta.View, _ error) {
-	if f.set(func() { stale = f.stale }); stale != nil {
+	f.set(func() { stale = f.stale })
+	if stale != nil {
 		return stale, nil
 	}
 	return f.Node.View()
@@ -115,7 +116,8 @@ func (f *fakeCluster) Stranded(key base.Key) (stranded bool) {
 
 func (f *fakeCluster) pause(ctx context.Context) {
 	var hold func(context.Context)
-	if f.set(func() { hold = f.hold }); hold != nil {
+	f.set(func() { hold = f.hold })
+	if hold != nil {
 		hold(ctx)
 	}
 }
@@ -203,7 +205,8 @@ func (f *fakeCluster) ConfirmExport(_ context.Context, id meta.ExportID, offset 
 func (f *fakeCluster) CreateSnapshot(_ context.Context, _ *meta.Origin, name string, _ []string, _ time.Duration) (s meta.Snapshot, created bool, _ error) {
 	s = meta.Snapshot{Name: name, TS: exporttest.TS, Tables: []base.TableID{exporttest.TableID}}
 	f.data.Change(func(c *meta.Catalog) {
-		if created = len(c.Snapshots) == 0; created {
+		created = len(c.Snapshots) == 0
+		if created {
 			c.Snapshots = append(c.Snapshots, s)
 		}
 	})
@@ -224,7 +227,8 @@ func (f *fakeCluster) Init(ctx context.Context, admin meta.Key) error {
 func (f *fakeCluster) CreateTable(_ context.Context, o *meta.Origin, def schema.Definition) (created bool, _ error) {
 	f.record(o)
 	f.data.Change(func(c *meta.Catalog) {
-		if created = !slices.ContainsFunc(c.Tables, func(t meta.Table) bool { return t.Definition.Name == def.Name }); created {
+		created = !slices.ContainsFunc(c.Tables, func(t meta.Table) bool { return t.Definition.Name == def.Name })
+		if created {
 			c.Tables = append(c.Tables, meta.Table{ID: base.TableID(100 + c.Version), Definition: def})
 		}
 	})

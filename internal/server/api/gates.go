@@ -84,7 +84,8 @@ func (r *txnRoom) stepAsideIfStranded(ops []txn.Op) error {
 
 // holdRows is a [txn.Request.MakeRoom].
 func (r *txnRoom) holdRows(ctx context.Context, ops []txn.Op, bytes int64) (err error) {
-	if r.dropRows(); r.stranded(ops) {
+	r.dropRows()
+	if r.stranded(ops) {
 		return errStranded
 	}
 	r.leaveRows, err = r.rewriting.Enter(ctx, bytes)

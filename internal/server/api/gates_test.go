@@ -28,7 +28,8 @@ func TestWorkOnARangeThatIsDownLeavesTheGatesToOthers(t *testing.T) {
 		n.cluster.down = exporttest.TableID
 		n.cluster.hold = func(context.Context) {
 			leave, ok := n.server.writing.TryEnter(admission.MaxWeightInFlight)
-			if free <- ok; ok {
+			free <- ok
+			if ok {
 				leave()
 			}
 		}

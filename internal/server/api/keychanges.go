@@ -41,7 +41,8 @@ func (s *server) changeKey(c *call) error {
 	if err != nil {
 		return err
 	}
-	if change.Name = name; c.view.ClusterVersion >= 5 {
+	change.Name = name
+	if c.view.ClusterVersion >= 5 {
 		nameDropped(change, req.Grants)
 	}
 	change.Widen = req.Widen && c.view.ClusterVersion >= meta.WideningSince
@@ -77,7 +78,8 @@ func keyChange(req client.KeyChange, ofPartner bool) (change meta.KeyChange, err
 	if req.Grants != nil {
 		change.Grants = &grants
 	}
-	if change.MaxExports = req.MaxExports; req.MaxExports != nil && ofPartner {
+	change.MaxExports = req.MaxExports
+	if req.MaxExports != nil && ofPartner {
 		change.MaxExports = new(cmp.Or(*req.MaxExports, defaultPartnerExports))
 	}
 	if req.MaxLeaseSeconds != nil {

@@ -154,7 +154,8 @@ func describeKey(key meta.Key, secret string) client.Key {
 
 // describeExpiry returns the nearest time that JSON can hold in UTC. A request may have given one just beyond those, in another zone.
 func describeExpiry(at time.Time) time.Time {
-	switch at = at.UTC(); {
+	at = at.UTC()
+	switch {
 	case at.Year() > 9999:
 		return time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
 	case at.Year() < 0:

@@ -62,7 +62,8 @@ func (s *server) signManifest(c *call, e *meta.Export, file *export.File, tables
 		return signed, err
 	}
 	d := s.describeExport(c, e, nil)
-	if d.Schema = schemaOf(c.view, e); d.Schema == nil {
+	d.Schema = schemaOf(c.view, e)
+	if d.Schema == nil {
 		return signed, base.Errorf(base.Unavailable, "this node does not know the export's table just now")
 	}
 	m := client.Manifest{

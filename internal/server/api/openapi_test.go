@@ -82,14 +82,16 @@ func TestSpecListsEveryRouteAndCode(t *testing.T) {
 			}
 		}
 	}
-	if slices.Sort(served); !slices.Equal(served, slices.Sorted(maps.Keys(spec.routes))) {
+	slices.Sort(served)
+	if !slices.Equal(served, slices.Sorted(maps.Keys(spec.routes))) {
 		t.Errorf("the server has\n%q\nand openapi.yaml has\n%q", served, slices.Sorted(maps.Keys(spec.routes)))
 	}
 	var codes []base.Code
 	for _, code := range spec.doc.Components.Schemas["Code"].Value.Enum {
 		codes = append(codes, base.Code(code.(string)))
 	}
-	if slices.Sort(codes); !slices.Equal(codes, slices.Sorted(maps.Keys(statuses))) {
+	slices.Sort(codes)
+	if !slices.Equal(codes, slices.Sorted(maps.Keys(statuses))) {
 		t.Errorf("the server has the codes\n%q\nand openapi.yaml has\n%q", slices.Sorted(maps.Keys(statuses)), codes)
 	}
 }

@@ -74,7 +74,8 @@ func (s *server) replyParts(c *call, e *meta.Export, file *export.File) error {
 		if page.Parts[i], err = s.describePart(c, e, file, p); err != nil {
 			return err
 		}
-		if page.Next = page.Parts[i].Name; p.IsLast() {
+		page.Next = page.Parts[i].Name
+		if p.IsLast() {
 			page.Next = ""
 		}
 	}

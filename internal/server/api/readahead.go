@@ -48,7 +48,8 @@ func (w *streamWorker) readAhead() bool {
 	key := base.RowKey(t.ID, primaryKey)
 	w.ahead = &readAhead{began: time.Now()}
 	begun := s.Cluster.TryRead(key, func(row schema.Row, version base.Timestamp, ok bool) {
-		if s.calls.Give(1); ok && admission.Light(int64(len(row))) {
+		s.calls.Give(1)
+		if ok && admission.Light(int64(len(row))) {
 			a := w.ahead
 			a.key, a.row, a.version = key, row, version
 			a.inline = len(row) <= inlineRowBytes && t.Schema.Width() <= inlineColumns && w.conn.backlog != nil && w.conn.backlog.Len() == 0

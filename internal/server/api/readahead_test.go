@@ -22,7 +22,8 @@ func (l rawListener) Accept() (net.Conn, error) {
 func (f *fakeCluster) TryRead(key base.Key, done func(schema.Row, base.Timestamp, bool)) bool {
 	row, version, leader := f.find(key)
 	var tried chan func()
-	switch f.set(func() { tried = f.tried }); {
+	f.set(func() { tried = f.tried })
+	switch {
 	case leader != f.Self():
 		return false
 	case tried != nil:

@@ -39,7 +39,8 @@ func (s *server) withBody(c *call, limit int, use func(body []byte) error) error
 	room := s.bodies.Room()
 	defer room.Free()
 	whole := int64(limit) + 1 // one more, to see the end
-	if room.Unsized = c.r.ContentLength < 0; !room.Unsized {
+	room.Unsized = c.r.ContentLength < 0
+	if !room.Unsized {
 		whole = c.r.ContentLength + 1
 	}
 

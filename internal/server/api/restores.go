@@ -126,7 +126,8 @@ func (c *call) dropsAndShard(given []client.Drop, asking *client.RestoreShard) (
 		return nil, nil, nil
 	}
 	if asking != nil {
-		if shard = (&meta.Shard{I: asking.Name.I, N: asking.Name.N, Working: asking.Working}); shard.Working < 1 || shard.Working > shard.N {
+		shard = (&meta.Shard{I: asking.Name.I, N: asking.Name.N, Working: asking.Working})
+		if shard.Working < 1 || shard.Working > shard.N {
 			return nil, nil, base.Errorf(base.BadRequest, `"shard" needs a "name" I/N, and "working" from 1 to N`)
 		}
 	}

@@ -53,7 +53,8 @@ func TestARequestOutlastsItsTablesCreationHoweverOftenOthersChanged(t *testing.T
 		n.cluster.set(func() {
 			n.cluster.hold = func(context.Context) {
 				n.data.Change(func(c *meta.Catalog) {
-					if refreshes++; refreshes > others {
+					refreshes++
+					if refreshes > others {
 						c.Tables = tables
 					}
 				})
@@ -71,7 +72,8 @@ func TestATransactionThatMeetsItsTablesCreationLooksForAnEarlierOutcomeOnce(t *t
 	t.Parallel()
 	n, looks := startNode(t, smallTable), 0
 	n.cluster.refuses = func() {
-		if looks++; looks == 1 {
+		looks++
+		if looks == 1 {
 			n.data.Change(func(c *meta.Catalog) {
 				again := c.Tables[0]
 				again.ID, again.Definition.Name, again.Succeeded = again.ID+firstRemoteTable, "passing", fakeNow

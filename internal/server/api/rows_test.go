@@ -172,7 +172,8 @@ func TestLoadIsBounded(t *testing.T) {
 
 	endless, w := httptest.NewRequest(http.MethodPost, "/v1/keys", io.MultiReader(strings.NewReader(strings.Repeat(padded, 20)))), httptest.NewRecorder()
 	endless.Header = stalled.Header
-	if n.server.ServeHTTP(w, endless); w.Code != 413 {
+	n.server.ServeHTTP(w, endless)
+	if w.Code != 413 {
 		t.Errorf("a long body of unknown length: %d", w.Code)
 	}
 

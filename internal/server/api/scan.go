@@ -111,7 +111,8 @@ func (s *server) readRows(c *call) error {
 			}
 		}
 		s.refer(c, keys[0])
-		if answer.end(ts, ""); errors.Is(err, txn.ErrTooManyBytes) || len(answer.body) > maxReadBytes {
+		answer.end(ts, "")
+		if errors.Is(err, txn.ErrTooManyBytes) || len(answer.body) > maxReadBytes {
 			return errLongRead
 		}
 		return err
@@ -201,7 +202,8 @@ func (l *rowList) add(t *meta.OpenTable, found ranges.Found) error {
 }
 
 func (l *rowList) end(ts base.Timestamp, next string) {
-	if l.body = append(l.body, ']'); next != "" {
+	l.body = append(l.body, ']')
+	if next != "" {
 		l.body = strconv.AppendQuote(append(l.body, `,"next":`...), next)
 	}
 	l.body = append(endWithTimestamp(append(l.body, `,"ts":`...), ts), '\n')

@@ -253,7 +253,8 @@ func TestAdministration(t *testing.T) {
 	n.do("GET", "/v1/snapshots", "").wantBody([]byte(`{"snapshots":[]}` + "\n"))
 
 	n.do("DELETE", "/v1/nodes/x", "").wantError(400, base.BadRequest, "number")
-	if n.do("DELETE", "/v1/nodes/3", "").want(204); n.cluster.takeLast() != base.NodeID(3) {
+	n.do("DELETE", "/v1/nodes/3", "").want(204)
+	if n.cluster.takeLast() != base.NodeID(3) {
 		t.Error("node 3 was not removed")
 	}
 	if got := decoded[client.Status](n.do("GET", "/v1/status", "").want(200)); got.Ranges != 9 || len(got.Nodes) != 3 || got.Nodes[0].ID != 1 || got.Nodes[0].ReadP99Millis != 1.5 {

@@ -186,7 +186,8 @@ func TestAStreamRunsOnlySoManyCallsAtOnce(t *testing.T) {
 		s.call(stream.Commit, id, "", deleteOne)
 	}
 	eventually(t, "the calls have begun", func() bool { return len(held) >= stream.MaxCalls })
-	if time.Sleep(50 * time.Millisecond); len(held) > stream.MaxCalls {
+	time.Sleep(50 * time.Millisecond)
+	if len(held) > stream.MaxCalls {
 		t.Errorf("%d calls ran at once", len(held))
 	}
 	release()

@@ -119,7 +119,8 @@ func (w *streamWorker) asPost() *http.Request {
 
 // setIfGiven trims a header's value as HTTP does, because a repeat of a transaction may come as a plain request.
 func setIfGiven(h http.Header, name, value string) {
-	if delete(h, name); value != "" {
+	delete(h, name)
+	if value != "" {
 		h[name] = []string{textproto.TrimString(value)}
 	}
 }

@@ -69,7 +69,8 @@ func (s *server) replyTagged(c *call, table client.TaggedTable) error {
 
 // describe returns a table as the caller sees it. The table's own tag would tell a partner when hidden columns change.
 func (c *call) describe(id base.TableID, d schema.Definition, tag meta.ETag) client.TaggedTable {
-	if d = c.key.Sees(d); c.byPartner() {
+	d = c.key.Sees(d)
+	if c.byPartner() {
 		tag = meta.SeenETag(id, d)
 	}
 	return client.TaggedTable{Table: d, ETag: string(tag)}

@@ -67,7 +67,8 @@ func (f *Folder) mark(name string) error {
 func (f *Folder) SetAside(node base.NodeID) error {
 	// A link needs no room, which the new identity may have to wait for. If the identity is missing, the new store has only --join.
 	current, former := f.Data(identityName), filepath.Join(f.dir, formerName)
-	if _ = f.fs.Remove(former); f.fs.Link(current, former) != nil {
+	_ = f.fs.Remove(former)
+	if f.fs.Link(current, former) != nil {
 		_ = vfs.Copy(f.fs, current, former)
 	}
 	name := fmt.Sprintf("set-aside-%d-%s", node, rand.Text()[:6])

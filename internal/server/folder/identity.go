@@ -140,7 +140,8 @@ func (id *Identity) NoteGap(before, after uint64, alone bool) {
 	if id.Excused > before { // an operator has accepted that this very gap hides something
 		id.Excused = after
 	}
-	if id.Reached = after; alone {
+	id.Reached = after
+	if alone {
 		id.GapsAlone = id.GapsAlone.With(before, after)
 	}
 }

@@ -53,18 +53,21 @@ func newBuilder(view *meta.View, load meta.LoadID, p Part, files *store.Draft) *
 
 // add takes whole lines. After an error the builder is of no use.
 func (b *builder) add(text []byte, pace func(cost time.Duration) error) error {
-	if b.bytes += int64(len(text)); b.bytes > mostPartBytes {
+	b.bytes += int64(len(text))
+	if b.bytes > mostPartBytes {
 		return base.Errorf(base.TooLarge, "a part may have %d MiB of rows: divide this one", mostPartBytes>>20)
 	}
 	allowed := 0
 	for line := range bytes.Lines(text) {
-		if allowed -= len(line); allowed < 0 {
+		allowed -= len(line)
+		if allowed < 0 {
 			if err := pace(time.Duration(sliceBytes-allowed) * buildCost); err != nil {
 				return err
 			}
 			allowed = sliceBytes
 		}
-		if b.lines++; len(bytes.TrimSpace(line)) == 0 {
+		b.lines++
+		if len(bytes.TrimSpace(line)) == 0 {
 			continue
 		}
 		if err := b.addRow(line); err != nil {

@@ -109,7 +109,8 @@ func (w world) next(f flaw) (worlds []world) {
 	stored := w.led || f == publishedOnceEntered || f == publishedOnOneCopy && w.disks[0].origin != noReplica
 	step(w.entered != noReplica && stored && !w.abandoned, func(n *world) { n.published = true })
 	step(!w.published && !w.abandoned, func(n *world) {
-		if n.abandoned = true; f == deletedOnlyAtTheEnd {
+		n.abandoned = true
+		if f == deletedOnlyAtTheEnd {
 			n.disks = [3]modelDisk{}
 		}
 	})
@@ -166,7 +167,8 @@ func TestThePartsOfALoadAreSafeAndEachRuleIsNeeded(t *testing.T) {
 		confirmedByItsCopy: forgotten,
 	} {
 		got, states := search(f)
-		if t.Logf("flaw %d: %d states", f, states); got != want {
+		t.Logf("flaw %d: %d states", f, states)
+		if got != want {
 			t.Errorf("flaw %d gives %q, and should give %q", f, got, want)
 		}
 	}

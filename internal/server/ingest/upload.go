@@ -187,7 +187,8 @@ func (u *upload) startStoring(ctx context.Context) (*attempt, error) {
 		defer close(a.done)
 		a.err = u.store(u.ctx, u.load, rows)
 		if a.err != nil && u.enter(u.ctx) == nil {
-			if u.rows = rows; errors.Is(a.err, store.ErrSpoiltDraft) {
+			u.rows = rows
+			if errors.Is(a.err, store.ErrSpoiltDraft) {
 				a.err = u.failIf(a.err)
 			}
 			u.leave()

@@ -20,7 +20,8 @@ func CheckDepth(body []byte) error {
 		case ']', '}':
 			depth--
 		case '[', '{':
-			if depth++; depth > maxDepth {
+			depth++
+			if depth > maxDepth {
 				return base.Errorf(base.BadRequest, "the body's arrays and objects are nested more than %d deep", maxDepth)
 			}
 		}

@@ -128,7 +128,8 @@ func eachOp(body []byte, yield func(rawOp) error) error {
 
 	count := 0
 	return scanner.scan(func(raw rawOp) error {
-		if count++; count > MaxOps {
+		count++
+		if count > MaxOps {
 			return base.Errorf(base.TooLarge, "a transaction has at most %d operations", MaxOps)
 		}
 		return yield(raw)

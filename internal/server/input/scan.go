@@ -68,7 +68,8 @@ func ParseScan(t *meta.OpenTable, query url.Values) (s Scan, err error) {
 		s.Rows = int(limit)
 	}
 	order := query.Get("_order")
-	if s.Descending = order == "desc"; query.Has("_order") && order != "asc" && order != "desc" {
+	s.Descending = order == "desc"
+	if query.Has("_order") && order != "asc" && order != "desc" {
 		return s, base.Errorf(base.BadRequest, "_order must be asc or desc, not %.100q", order)
 	}
 	if cursor := query.Get("_after"); cursor != "" {

@@ -66,7 +66,8 @@ func (cs *connections) admit(ctx context.Context, conn net.Conn) context.Context
 	c.meter()
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if cs.open[conn] = c; len(cs.open) > cs.limit {
+	cs.open[conn] = c
+	if len(cs.open) > cs.limit {
 		cs.evict(func(*Conn) bool { return true })
 	}
 	return context.WithValue(ctx, connectionKey{}, c)

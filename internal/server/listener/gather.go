@@ -30,12 +30,14 @@ func (c *gatheringConn) Write(p []byte) (int, error) {
 		c.records = spareRecords.Get().(*bytes.Buffer)
 		c.records.Reset()
 	}
-	if c.records.Write(p); !last {
+	c.records.Write(p)
+	if !last {
 		return len(p), nil
 	}
 	_, err := c.Conn.Write(c.records.Bytes())
 	spareRecords.Put(c.records)
-	if c.records = nil; err != nil {
+	c.records = nil
+	if err != nil {
 		return 0, err
 	}
 	return len(p), nil

@@ -92,7 +92,8 @@ func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
 	var slowdown float64
 	var pressure control.Pressure
 	for _, n := range usage.Nodes {
-		if nodes[n.State]++; n.Role == meta.ExportNode {
+		nodes[n.State]++
+		if n.Role == meta.ExportNode {
 			exportNodes[n.State]++
 			continue // its disk and its reads say nothing of live traffic
 		}

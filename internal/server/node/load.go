@@ -16,7 +16,8 @@ func (n *node) load() meta.Load {
 	load.WentBack, load.Stopping = n.inquiry.WentBack(), n.damage.IsStopping()
 	load.Version, load.Release, load.Secrets = n.transport.Version(), n.Release, n.secrets
 	load.SyncP99, load.CertificateExpires = m.syncs.P99(), n.certificateExpires()
-	if load.Sync = room.Sync; !m.keeper.CoresSaturated() {
+	load.Sync = room.Sync
+	if !m.keeper.CoresSaturated() {
 		load.Stall = room.Stall
 	}
 	if load.Version >= linksSince {

@@ -35,7 +35,8 @@ func (n *nearest) at(now time.Duration) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if now-n.began >= linkWindow {
-		if n.last = n.least; n.pings < fewestPings {
+		n.last = n.least
+		if n.pings < fewestPings {
 			n.last = 0
 		}
 		n.began, n.pings, n.least = now, 0, 0

@@ -57,7 +57,8 @@ func (n *node) becomeMember(ctx context.Context) (*member, error) {
 
 // start returns once the process may act as its node, with its run begun. A new store's first run follows no other.
 func (n *node) start(ctx context.Context) error {
-	if n.run = 1; n.folder.Identity().Node == 0 {
+	n.run = 1
+	if n.folder.Identity().Node == 0 {
 		return n.folder.Migrate()
 	}
 	floor, served, err := n.membership.AwaitStart(ctx)

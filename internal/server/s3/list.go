@@ -105,7 +105,8 @@ func (f Folder) fill(l *listing, after string) (last string, _ error) {
 		}
 		name := o.Key
 		group, _, grouped := strings.Cut(rest, l.Delimiter)
-		if grouped = grouped && l.Delimiter != ""; grouped {
+		grouped = grouped && l.Delimiter != ""
+		if grouped {
 			name = l.Prefix + group + l.Delimiter
 		}
 		switch {

@@ -104,15 +104,18 @@ func TestPagesOfAnySizeListEachEntryOnce(t *testing.T) {
 			for _, p := range page.CommonPrefixes {
 				got = append(got, must.Get(url.QueryUnescape(p.Prefix)))
 			}
-			if more = page.IsTruncated; page.count() > most || len(got) > len(want) || more != (len(got) < len(want)) {
+			more = page.IsTruncated
+			if page.count() > most || len(got) > len(want) || more != (len(got) < len(want)) {
 				t.Fatalf("after %q of %q came the page %+v", got, want, page)
-			} else if page.KeyCount != nil {
+			}
+			if page.KeyCount != nil {
 				query.Set("continuation-token", page.NextContinuationToken)
 			} else {
 				query.Set("marker", must.Get(url.QueryUnescape(page.NextMarker)))
 			}
 		}
-		if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+		slices.Sort(got)
+		if !slices.Equal(got, slices.Sorted(slices.Values(want))) {
 			t.Fatalf("got %q, want %q", got, want)
 		}
 	}

@@ -40,7 +40,8 @@ func (s *shelf) ScrubTable(table store.TableFile, pace func(int) error) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.read, s.files = append(s.read, table), append(s.files, slices.Max(s.files)+1); table == s.bad {
+	s.read, s.files = append(s.read, table), append(s.files, slices.Max(s.files)+1)
+	if table == s.bad {
 		return errBad
 	}
 	return nil

@@ -40,7 +40,8 @@ func (b *diskBudget) budget() meta.Budget { return *b.last.Load() }
 func (b *diskBudget) run() {
 	for ; b.keeper.ctx.Err() == nil; time.Sleep(budgetEvery) {
 		was, now := b.budget(), b.balance()
-		if b.last.Store(&now); now.Excess() > 0 && was.Excess() <= 0 {
+		b.last.Store(&now)
+		if now.Excess() > 0 && was.Excess() <= 0 {
 			b.keeper.Nudge()
 		}
 	}
@@ -65,7 +66,8 @@ func (b *diskBudget) balance() meta.Budget {
 	b.smallCache.Store(room <= 0 || k.Exports.CacheTooSmall())
 
 	budget := needing(files + unflushed)
-	if db.SetTight(budget.Full() || pressure >= control.NoNewPins); budget.Full() {
+	db.SetTight(budget.Full() || pressure >= control.NoNewPins)
+	if budget.Full() {
 		// Near the limit the figure decides whether pins end, so it must not count what is deleted, or what compression will save.
 		budget = b.measure()
 		if unflushed > k.ExportDiskBytes/budgetDoubtPart && budget.Excess() <= 0 && needing(budget.History+unflushed).Full() {

@@ -41,7 +41,8 @@ func (k *Keeper) convertRanges(view *meta.View) {
 		}
 		due[r] = command
 	}
-	if k.unconverted.Store(int64(len(due))); len(due) == 0 {
+	k.unconverted.Store(int64(len(due)))
+	if len(due) == 0 {
 		return
 	}
 	k.startTask(converting, func(ctx context.Context) {
@@ -56,7 +57,8 @@ func (k *Keeper) convertRanges(view *meta.View) {
 
 func (k *Keeper) convert(ctx context.Context, r *replica.Replica, command ranges.Command) (err error) {
 	for err = ctx.Err(); err == nil; command.Alter = nil {
-		if command.Convert = idleConvertBytes; k.Governor.Limited() {
+		command.Convert = idleConvertBytes
+		if k.Governor.Limited() {
 			command.Convert = convertBytes
 		}
 		result := propose(ctx, r, command)

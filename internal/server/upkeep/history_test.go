@@ -121,7 +121,8 @@ func (h *history) run(steps int) moment {
 
 func (h *history) send(c ranges.Command) ranges.Result {
 	id := leftHalf
-	if c.Now = h.now; !h.machines[id].Descriptor().Span.Contains(c.Key) {
+	c.Now = h.now
+	if !h.machines[id].Descriptor().Span.Contains(c.Key) {
 		id = h.rightHalf
 	}
 	e := raftpb.Entry{Term: 1, Index: record.Origin.Index + 1 + uint64(len(h.logs[id])), Data: statemachine.Encode(make([]byte, wire.ProposalIDLen), &c)}
@@ -174,7 +175,8 @@ func (h *history) write(id int) ranges.Write {
 	case h.oneIn(8):
 		w.Replace = true
 	case h.oneIn(2) && (old.Row != nil || h.oneIn(4)):
-		if w.Adds = []ranges.Add{{Column: 1, Delta: schema.Number{Hi: delta >> 63, Lo: uint64(delta)}}}; h.oneIn(3) {
+		w.Adds = []ranges.Add{{Column: 1, Delta: schema.Number{Hi: delta >> 63, Lo: uint64(delta)}}}
+		if h.oneIn(3) {
 			w.Adds[0].Min = &schema.Number{}
 		}
 	default:
@@ -200,7 +202,8 @@ func (h *history) begin() {
 		}
 	}
 	ts := h.timestamp()
-	if txn.age = ranges.Age(ts); h.onePhase && h.oneIn(2) {
+	txn.age = ranges.Age(ts)
+	if h.onePhase && h.oneIn(2) {
 		h.then(func() {
 			allowance := int64(h.IntN(3) * 20)
 			if h.abandons { // a row has two bytes

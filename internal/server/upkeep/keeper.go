@@ -133,7 +133,8 @@ func (k *Keeper) round(view *meta.View, urgent bool) {
 			suspects = append(suspects, k.visit(view, r, w)...)
 		}
 	}
-	if k.settle(view, suspects); thorough {
+	k.settle(view, suspects)
+	if thorough {
 		k.convertRanges(view)
 	}
 
@@ -168,7 +169,8 @@ func (k *Keeper) syncReplicas(view *meta.View) {
 
 // visit does one replica's upkeep, and returns the attempts in it that may be orphans.
 func (k *Keeper) visit(view *meta.View, r *replica.Replica, w *replicaStats) []suspect {
-	if w.update(r, k.uptime()); w.load > liveLoad {
+	w.update(r, k.uptime())
+	if w.load > liveLoad {
 		k.Governor.NoteTraffic()
 	}
 	d := r.Descriptor()
@@ -246,7 +248,8 @@ func (k *Keeper) unpinOrSplit(view *meta.View, r *replica.Replica, d base.Descri
 		if command.Unpin != nil && k.unpins.Wait(ctx) != nil {
 			return // a later round tries again
 		}
-		if propose(k.ctx, r, command); command.Split != nil {
+		propose(k.ctx, r, command)
+		if command.Split != nil {
 			k.Nudge()
 		}
 	})

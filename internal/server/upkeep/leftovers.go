@@ -52,7 +52,8 @@ func replacedBy(plan *meta.Recovery) ([]base.Span, []base.RangeID) {
 func (k *Keeper) hasLeftovers(span base.Span) (bool, error) {
 	for in := ranges.RowsOf(span); in.Start < in.End; {
 		page, err := k.Host.ArchivePage(in)
-		if in.Start = page.Next; err != nil || len(page.Keys) > 0 {
+		in.Start = page.Next
+		if err != nil || len(page.Keys) > 0 {
 			return true, err
 		}
 	}

@@ -18,7 +18,8 @@ const saturatedCore = 800 * time.Millisecond
 func (k *Keeper) Load() meta.Load {
 	load := k.diskLoad()
 	load.Budget, load.DiskBound, load.CPU = k.diskBudget.budget(), k.diskBudget.smallCache.Load(), k.ProcessCPU()
-	if load.Stateless = k.Host.Stateless(); k.Transport.Version() >= recovery.DoubtsSince {
+	load.Stateless = k.Host.Stateless()
+	if k.Transport.Version() >= recovery.DoubtsSince {
 		load.Unmended = k.Host.Unmended()
 	}
 	return load
@@ -37,7 +38,8 @@ func (k *Keeper) diskLoad() meta.Load {
 			load.DiskBytes, load.DiskFree = int64(disk.TotalBytes), max(load.DiskFree, int64(disk.AvailBytes))
 		}
 	}
-	if look(); control.PressureOf(load) >= control.NoNewPins {
+	look()
+	if control.PressureOf(load) >= control.NoNewPins {
 		// Writes go on for about a second after the disk is found full, and each goes to the log and to the store.
 		load.DiskOwed = k.Host.OwedBytes() + 2*load.DiskFilling
 	} else {

@@ -58,7 +58,8 @@ type sighting struct {
 // orphans returns the attempts that have stayed in a range too long.
 func (s *sightings) orphans(r *ranges.Range, now base.Time, uptime time.Duration) []ranges.Orphan {
 	earlier := *s
-	if *s = nil; r.Now().Sub(now) <= meta.Agreement {
+	*s = nil
+	if r.Now().Sub(now) <= meta.Agreement {
 		return r.Orphans(now.Add(-preparedTooLong), now.Add(-decidedTooLong))
 	}
 	*s = sightings{}
@@ -98,7 +99,8 @@ func (k *Keeper) settle(view *meta.View, suspects []suspect) {
 					continue
 				}
 				k.startTask(settling{o.Txn, o.Here[0]}, func(ctx context.Context) {
-					if time.Sleep(min(asksPerAbort*took, longestAbort)); o.remains() {
+					time.Sleep(min(asksPerAbort*took, longestAbort))
+					if o.remains() {
 						_ = k.Coordinator.Settle(ctx, o.Orphan, view) // if it fails, the next round finds the orphan again
 					}
 				})

@@ -33,7 +33,8 @@ func (k *Keeper) found(ctx context.Context, view *meta.View, plan *meta.Recovery
 		return answer, err
 	}
 	f := founder{Keeper: k, plan: plan, state: ranges.NewRebuild(plan.Range, view.TableByID(plan.Table()).Schema, view.SegmentBytes).At(view.ClusterVersion)}
-	if f.state.Owe(owed); view.Deleted(plan.Table()) {
+	f.state.Owe(owed)
+	if view.Deleted(plan.Table()) {
 		f.state.Close()
 	}
 	if err := f.gather(ctx, view); err != nil {
@@ -84,7 +85,8 @@ type founder struct {
 }
 
 func (f *founder) ask(ctx context.Context, node base.NodeID, q recovery.Question) (recovery.Answer, error) {
-	if q.For = f.plan.Range.ID; node == f.Host.Node {
+	q.For = f.plan.Range.ID
+	if node == f.Host.Node {
 		return f.answer(ctx, &q)
 	}
 	return control.AskForRecovery(ctx, f.Book, node, q)

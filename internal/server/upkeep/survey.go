@@ -17,7 +17,8 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 	var leaderless []meta.Range // their last leaders may have died before they reported a change of members
 	var history int64
 	for r, w := range k.replicas {
-		if history += w.report.HistoryBytes; r.Leads() {
+		history += w.report.HistoryBytes
+		if r.Leads() {
 			led = append(led, r)
 		} else if known := route.Describe(r); known.Leader == 0 && !r.Observes() && known.Descriptor.Generation != 0 && known.Descriptor.ID != base.MetaRange {
 			leaderless = append(leaderless, known)

@@ -46,7 +46,8 @@ func TestLogIsRightOrSaysThatItDoesNotKnow(t *testing.T) {
 		}
 		clone := log.Clone()
 		got, known := clone.Between(a, b, span)
-		if answers[known]++; known {
+		answers[known]++
+		if known {
 			must.Equal(t, fmt.Sprint("the keys between ", a, " and ", b), got, slices.Sorted(maps.Keys(want)))
 		}
 	}

@@ -227,7 +227,8 @@ func (m *model) copies(s *state, i int) {
 	for j := range m.nodes {
 		for upTo := s.nodes[i].shares(&s.nodes[j].disk) + 1; upTo <= s.nodes[j].length; upTo++ {
 			var part disk
-			if part.take(&s.nodes[j].disk, upTo); s.nodes[i].isBehind(&part) || m.flaw == survivorCopiesAnyLog {
+			part.take(&s.nodes[j].disk, upTo)
+			if s.nodes[i].isBehind(&part) || m.flaw == survivorCopiesAnyLog {
 				m.try(s, step{"copies the log of", i, j}, func(s *state) {
 					s.nodes[i].follow(part.last().term)
 					s.nodes[i].take(&part, upTo)
@@ -305,7 +306,8 @@ func (m *model) witness(s *state, from int) {
 
 func (m *model) apply(s *state, i int, index uint8) {
 	n := &s.nodes[i]
-	if n.applied = index; !m.configOf(n).voters.has(i) {
+	n.applied = index
+	if !m.configOf(n).voters.has(i) {
 		n.follow(n.term)
 	}
 }
@@ -360,7 +362,8 @@ func (m *model) leadership(s *state, i int) {
 		}
 		for upTo := s.nodes[j].shares(&n.disk); upTo <= n.length; upTo++ {
 			m.try(s, step{"appends to", i, j}, func(s *state) {
-				if s.nodes[j].follow(n.term); s.nodes[j].shares(&n.disk) < upTo {
+				s.nodes[j].follow(n.term)
+				if s.nodes[j].shares(&n.disk) < upTo {
 					m.witness(s, i)
 				}
 				s.nodes[j].take(&n.disk, upTo)
@@ -430,7 +433,8 @@ func (m *model) commit(s *state, i int) {
 	for index := n.length; index > n.commit && n.at(index).term == n.term; index-- {
 		if m.reached(s, i, index) {
 			m.require(n.shares(&s.committed) >= min(index, s.committed.length), lostCommit)
-			if n.commit = index; int(s.imaged) != i || m.configOf(n).reached[m.statesAt(s, n, index)] {
+			n.commit = index
+			if int(s.imaged) != i || m.configOf(n).reached[m.statesAt(s, n, index)] {
 				s.private = min(s.private, s.committed.length-min(index, s.committed.length))
 			} else if index > s.committed.length {
 				s.private += index - s.committed.length

@@ -46,7 +46,8 @@ func requireSafe(t *testing.T, searches map[string]bounds) {
 	for name, bounds := range searches {
 		t.Run(name, func(t *testing.T) {
 			m := search(bounds, none)
-			if t.Logf("%d states", len(m.visited)); m.breach != "" {
+			t.Logf("%d states", len(m.visited))
+			if m.breach != "" {
 				t.Fatal(m.story())
 			}
 			if !m.seen.commitAfterRollback || !m.seen.confirmation || !m.seen.lastVoters {

@@ -175,7 +175,8 @@ func (m *model) note(s *state, leader *node) {
 func (m *model) story() string {
 	var b strings.Builder
 	for _, s := range m.trail {
-		if fmt.Fprintf(&b, "\n%c %s", 'a'+s.by, s.what); s.with != s.by {
+		fmt.Fprintf(&b, "\n%c %s", 'a'+s.by, s.what)
+		if s.with != s.by {
 			fmt.Fprintf(&b, " %c", 'a'+s.with)
 		}
 	}

@@ -92,7 +92,8 @@ func (f *files) write(record []byte) (place, error) {
 		return place{}, fmt.Errorf("write raft log segment %d: %w", s.id, err)
 	}
 	at := place{s.id, uint32(s.end + recordHeaderSize)}
-	if s.end += int64(len(record)); s.end > s.filled && len(record) < fillBytes/8 {
+	s.end += int64(len(record))
+	if s.end > s.filled && len(record) < fillBytes/8 {
 		s.fillAhead()
 	}
 	f.size.Add(int64(len(record)))

@@ -111,7 +111,8 @@ func (g *Group) lookUp(lo, hi, maxSize uint64) (entries []raftpb.Entry, onDisk [
 	wanted := g.index[g.slot(lo):g.slot(hi)]
 	var size uint64
 	for i, loc := range wanted {
-		if size += uint64(loc.size); size > maxSize && i > 0 {
+		size += uint64(loc.size)
+		if size > maxSize && i > 0 {
 			wanted = wanted[:i]
 			break
 		}
@@ -287,8 +288,11 @@ func (g *Group) uncacheThrough(index uint64) {
 	g.release(g.cache[:n])
 	if cap(g.cache) <= keptCache {
 		g.cache = slices.Delete(g.cache, 0, int(n))
-	} else if g.cache = g.cache[n:]; cap(g.cache) <= keptCache || len(g.cache) == 0 {
-		g.cache = append([]raftpb.Entry(nil), g.cache...)
+	} else {
+		g.cache = g.cache[n:]
+		if cap(g.cache) <= keptCache || len(g.cache) == 0 {
+			g.cache = append([]raftpb.Entry(nil), g.cache...)
+		}
 	}
 }
 

@@ -218,7 +218,8 @@ func (s *simulation) attempt(name string, next model, synced bool, op func() err
 
 func (s *simulation) verify() {
 	got := content(s.t, s.log)
-	if s.now = s.now.compactedLike(got, s.durable); !reflect.DeepEqual(got, s.now) {
+	s.now = s.now.compactedLike(got, s.durable)
+	if !reflect.DeepEqual(got, s.now) {
 		s.t.Fatalf("the log differs from its model:\n got %v\nwant %v", got, s.now)
 	}
 }

@@ -201,7 +201,8 @@ func (r *record) decode(payload []byte, at place) error {
 			r.entries = append(r.entries, indexed{index, location{term, at.segment, offset, uint32(size), checksum(d.rest[:size])}})
 			d.rest = d.rest[size:]
 		}
-		if c.entries = r.entries[first:]; !c.valid() {
+		c.entries = r.entries[first:]
+		if !c.valid() {
 			d.fail()
 		}
 		r.changes = append(r.changes, c)

@@ -214,7 +214,8 @@ func (g *Spilled) from(index uint64) []block {
 // forget drops the blocks, and returns the files that are then unused. The caller holds the spill's mu.
 func (g *Spilled) forget() (unused []*spillFile) {
 	for _, b := range g.all() {
-		if b.file.used--; b.file.used == 0 {
+		b.file.used--
+		if b.file.used == 0 {
 			unused = append(unused, b.file)
 		}
 	}
@@ -291,7 +292,8 @@ func (g *Spilled) Entries(lo, hi, maxSize uint64) (entries []raftpb.Entry, _ err
 	}
 	var size uint64
 	for i, b := range blocks {
-		if size += uint64(b.Size); i > 0 && (size > maxSize || b.Last.Index >= hi) {
+		size += uint64(b.Size)
+		if i > 0 && (size > maxSize || b.Last.Index >= hi) {
 			break
 		}
 		some, err := b.read()

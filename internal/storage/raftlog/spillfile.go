@@ -124,7 +124,8 @@ func (w *spillWriter) add(l label, entries []raftpb.Entry) error {
 		return err
 	}
 	l.Offset, l.Size, l.Checksum = w.end, uint32(len(encoded)), checksum(encoded)
-	if w.room -= l.cost(); w.room < 0 {
+	w.room -= l.cost()
+	if w.room < 0 {
 		return ErrSpillFull
 	}
 	if w.file == nil {

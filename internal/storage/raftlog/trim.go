@@ -90,7 +90,8 @@ func planTrim(segments []usage, stepBytes int64) (steps []int) {
 	}
 	var rewritten int64
 	for i, s := range segments[:worthwhile] {
-		if rewritten += s.needed; i == 0 || rewritten > stepBytes {
+		rewritten += s.needed
+		if i == 0 || rewritten > stepBytes {
 			steps, rewritten = append(steps, 0), s.needed
 		}
 		steps[len(steps)-1]++

@@ -74,7 +74,8 @@ func (r *Range) learn(f *Findings) {
 			for i := range txn.Writes {
 				key := txn.Writes[i].Key
 				l := r.locks[key]
-				if l.raise(txn, txn.Above); l.preview != nil {
+				l.raise(txn, txn.Above)
+				if l.preview != nil {
 					l.preview.raise(txn, txn.Above)
 				}
 				r.drain(key, l)

@@ -18,7 +18,8 @@ func (r *rig) prepareJudged(n uint64, w Write) {
 // stillOpen gives the range findings that the first attempt has no verdict, and reports whether it needed no log for that.
 func (r *rig) stillOpen(highest base.Timestamp) (previewed bool) {
 	c := Command{Key: r.span().Start, Findings: &Findings{Verdicts: []Verdict{{Txn: attempt(1)}}, Highest: highest}}
-	if _, previewed = r.Preview(statemachine.Encode(nil, &c)); !previewed {
+	_, previewed = r.Preview(statemachine.Encode(nil, &c))
+	if !previewed {
 		r.expect(OK, c)
 	}
 	return previewed
@@ -56,7 +57,8 @@ func TestWritesDoNotPileUpBehindAHolderThatStays(t *testing.T) {
 		out, _ := r.preview(n, base.Timestamp(n))
 		out.Watch(func() {})
 		r.stillOpen(base.Timestamp(n))
-		if r.expect(OK, commit(n, base.Timestamp(n))); len(r.prepared) > mostUnapplied+2 {
+		r.expect(OK, commit(n, base.Timestamp(n)))
+		if len(r.prepared) > mostUnapplied+2 {
 			t.Fatalf("%d attempts are kept", len(r.prepared))
 		}
 	}
@@ -71,7 +73,8 @@ func BenchmarkFindings(b *testing.B) {
 				r, findings := newRig(b), &Findings{Highest: base.Timestamp(2 * blockers)}
 				r.write(1, put(1, 0))
 				for n := uint64(1); n <= 2*blockers; n++ {
-					if r.prepareJudged(n, add(1, 1)); n > blockers {
+					r.prepareJudged(n, add(1, 1))
+					if n > blockers {
 						r.preview(n, base.Timestamp(n))
 					} else {
 						findings.Verdicts = append(findings.Verdicts, Verdict{Txn: attempt(n)})

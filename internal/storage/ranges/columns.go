@@ -50,7 +50,8 @@ func (r *Range) alter(history []schema.Change) {
 // converted returns the revisions that every segment can be brought to now.
 func (r *Range) converted() (goal Segment) {
 	goal.Revision = r.columns.Revision()
-	if goal.Erased = r.columns.LastDrop(goal.Revision); !slices.ContainsFunc(r.state.Segments, goal.isAheadOf) {
+	goal.Erased = r.columns.LastDrop(goal.Revision)
+	if !slices.ContainsFunc(r.state.Segments, goal.isAheadOf) {
 		return goal
 	}
 	for _, p := range r.state.Pins {
@@ -101,19 +102,23 @@ func (r *Range) convertStart(i int, goal Segment, bytes int64) (done int64) {
 	var erased []statemachine.Record
 	versions := ofNoRows
 	r.store.Scan(rows.Start, rows.End, func(key, value []byte) bool {
-		if key = key[len(statemachine.RowSpace):]; done >= bytes {
+		key = key[len(statemachine.RowSpace):]
+		if done >= bytes {
 			r.state.Segments = cut(r.state.Segments, i, base.Key(key), before, versions)
 			return false
 		}
 		v := decodeVersion(value)
 		versions = versions.plus(sumOfVersion(v))
 		totals := counted.MeasureStored(v.Row)
-		if before.Add(totals); counted != r.columns {
+		before.Add(totals)
+		if counted != r.columns {
 			totals = r.columns.MeasureStored(v.Row)
 		}
 		after.Add(totals)
-		if done = max(before.In[base.NDJSON].Bytes, after.In[base.NDJSON].Bytes); goal.Erased > old.Erased {
-			if v.Row = eraser.Erase(v.Row); v.Row != nil {
+		done = max(before.In[base.NDJSON].Bytes, after.In[base.NDJSON].Bytes)
+		if goal.Erased > old.Erased {
+			v.Row = eraser.Erase(v.Row)
+			if v.Row != nil {
 				erased = append(erased, statemachine.Record{Key: statemachine.RowSpace + string(key), Value: v.encode()})
 			}
 		}
@@ -137,7 +142,8 @@ func (r *Range) convertStart(i int, goal Segment, bytes int64) (done int64) {
 func (r *Range) countGrowth(key base.Key, bytes int) {
 	i := segmentOf(r.state.Segments, key)
 	s := &r.state.Segments[i]
-	if s.Growth = max(0, s.Growth+int64(bytes)); s.Growth <= r.state.SegmentBytes {
+	s.Growth = max(0, s.Growth+int64(bytes))
+	if s.Growth <= r.state.SegmentBytes {
 		return
 	}
 	for others := len(r.state.Segments) - i - 1; i < len(r.state.Segments)-others; i++ {
@@ -158,7 +164,8 @@ func (r *Range) measureChange(revision base.Revision, old, row schema.Row) (chan
 	if old != nil {
 		was := table.MeasureStored(old)
 		change.Sub(was)
-		if oldBytes = was.In[base.NDJSON].Bytes; table != r.columns { // its later columns are not in that
+		oldBytes = was.In[base.NDJSON].Bytes
+		if table != r.columns { // its later columns are not in that
 			oldBytes = max(oldBytes, int64(len(old)))
 		}
 	}

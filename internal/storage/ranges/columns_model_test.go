@@ -75,7 +75,8 @@ func (w *columnWorld) apply(i int) {
 		if !t.adds {
 			*row = modelRow{length: t.revision}
 		}
-		if row.ts = t.ts; t.revision != 1 {
+		row.ts = t.ts
+		if t.revision != 1 {
 			row.x[t.revision/2] += 2 << i
 		}
 	}
@@ -106,11 +107,13 @@ func (w columnWorld) steps(without columnRule, step func(func(*columnWorld))) {
 		case unbegun:
 			p.revision, p.counted, p.total, p.truth = w.catalog, w.counted, w.total, w.truth
 		case parsedOrArmed:
-			if p.ts = w.clock; without != revisionAtCut {
+			p.ts = w.clock
+			if without != revisionAtCut {
 				p.revision = w.catalog
 			}
 		case lockedOrCut:
-			if w.sealed = p.ts; slices.ContainsFunc(w.writes[:], func(t modelWrite) bool { return t.locked && t.ts <= p.ts }) {
+			w.sealed = p.ts
+			if slices.ContainsFunc(w.writes[:], func(t modelWrite) bool { return t.locked && t.ts <= p.ts }) {
 				return
 			}
 		case stampedOrReady, finished:
@@ -150,7 +153,8 @@ func (w columnWorld) writeSteps(i int, without columnRule, step func(func(*colum
 			})
 		}
 	case parsedOrArmed:
-		if step(stamp); taken {
+		step(stamp)
+		if taken {
 			step(func(w *columnWorld) { w.writes[i].stage, w.writes[i].locked = lockedOrCut, true })
 		}
 	case lockedOrCut:
@@ -194,7 +198,8 @@ func searchColumns(without columnRule) (states int, fault string) {
 		fault = queue[0].fault(without)
 		queue[0].steps(without, func(change func(*columnWorld)) {
 			next := queue[0]
-			if change(&next); !seen[next] {
+			change(&next)
+			if !seen[next] {
 				seen[next], queue = true, append(queue, next)
 			}
 		})
@@ -212,7 +217,8 @@ func TestModelOfChangingColumns(t *testing.T) {
 		markDrops:     "a reader sees a filler",
 	} {
 		states, got := searchColumns(without)
-		if t.Logf("%d states without %q", states, without); got != want {
+		t.Logf("%d states without %q", states, without)
+		if got != want {
 			t.Errorf("without the rule %q the search found %q, want %q", without, got, want)
 		}
 	}

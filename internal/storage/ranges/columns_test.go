@@ -68,7 +68,8 @@ func (c *changingRange) lines() (lines []string) {
 }
 
 func (c *changingRange) note(w Write) {
-	if c.rows[w.Key], _ = c.evaluate(&w, Version{Row: c.rows[w.Key]}); c.rows[w.Key] == nil {
+	c.rows[w.Key], _ = c.evaluate(&w, Version{Row: c.rows[w.Key]})
+	if c.rows[w.Key] == nil {
 		delete(c.rows, w.Key)
 	}
 }
@@ -86,11 +87,13 @@ func (c *changingRange) write() {
 	}
 	if c.random.IntN(4) > 0 {
 		command := onePhase(c.ts, w)
-		if command.OnePhase.Revision = c.columns.Revision(); c.apply(command).Reply.(*Result).Status == OK {
+		command.OnePhase.Revision = c.columns.Revision()
+		if c.apply(command).Reply.(*Result).Status == OK {
 			c.note(w)
 		}
 	} else if command := prepare(uint64(c.ts), w); c.locks[w.Key] == nil {
-		if command.Prepare.Revision = c.columns.Revision(); c.apply(command).Reply.(*Result).Status == OK {
+		command.Prepare.Revision = c.columns.Revision()
+		if c.apply(command).Reply.(*Result).Status == OK {
 			c.pending[uint64(c.ts)] = w
 		}
 	}
@@ -106,7 +109,8 @@ func (c *changingRange) commitAll() {
 }
 
 func (c *changingRange) step() {
-	switch c.ts++; c.random.IntN(60) {
+	c.ts++
+	switch c.random.IntN(60) {
 	case 0:
 		c.expect(OK, Command{Alter: changed.At(min(c.columns.Revision()+1, changed.Revision())).History()})
 	case 1, 2, 3, 4, 5, 6:
@@ -171,7 +175,8 @@ func TestColumnsChangeAmidWritesAndPins(t *testing.T) {
 				pinned: map[base.Timestamp][]string{}, pinCols: map[base.Timestamp]*schema.Table{}, pending: map[uint64]Write{},
 			}
 			for range 400 {
-				if c.step(); c.random.IntN(80) == 0 {
+				c.step()
+				if c.random.IntN(80) == 0 {
 					c.takePin()
 				}
 				c.checkSegments(version)

@@ -46,7 +46,8 @@ func (u *unsureRow) add(v Version) {
 		return
 	}
 	u.longest = max(u.longest, len(v.Row))
-	if u.versions = append(u.versions, v); len(u.versions) > mostVersions {
+	u.versions = append(u.versions, v)
+	if len(u.versions) > mostVersions {
 		u.versions = slices.Delete(u.versions, 1, 2)
 	}
 }

@@ -103,7 +103,8 @@ func (g *guesser) intercept(term uint64, c *Command) (_ Result, taken bool) {
 			panic("an unreadable outcome may have aborted an attempt at its anchor")
 		}
 		g.stray(receipt{c.Key, c.Decide.Repeat})
-		if g.abort(c.Decide.Txn); c.Decide.Failure == nil {
+		g.abort(c.Decide.Txn)
+		if c.Decide.Failure == nil {
 			g.doubts.veto = max(g.doubts.veto, c.Decide.Txn.Began+1)
 		}
 		return Result{Status: Aborted}, true
@@ -235,13 +236,15 @@ func (g *guesser) foreseesDecide(anchor base.Key, c *Decide) bool {
 // stray notes that a command may have gone otherwise. It may have been overdue, and may have left an outcome under a receipt.
 func (g *guesser) stray(at receipt) {
 	d := g.doubts
-	if d.strayed, d.veto = true, max(d.veto, g.state.Now.Add(-longestFlight/4)); at.repeat != "" {
+	d.strayed, d.veto = true, max(d.veto, g.state.Now.Add(-longestFlight/4))
+	if at.repeat != "" {
 		d.receipts[at] = true
 	}
 }
 
 func (g *guesser) leaveOut(anchor base.Key, c *OnePhase) {
-	if g.stray(receipt{anchor, c.Repeat}); slices.ContainsFunc(c.Writes, g.surelyFails) {
+	g.stray(receipt{anchor, c.Repeat})
+	if slices.ContainsFunc(c.Writes, g.surelyFails) {
 		return
 	}
 	for _, w := range c.Writes {
@@ -263,7 +266,8 @@ func (g *guesser) suppose(w Write, ts base.Timestamp) *unsureRow {
 
 // unconditional returns a write that does the same wherever this one passes.
 func (w Write) unconditional() Write {
-	if w.IfVersion = nil; w.Replace {
+	w.IfVersion = nil
+	if w.Replace {
 		w.Adds, w.Sets = nil, nil
 	}
 	return w
@@ -279,7 +283,8 @@ func (g *guesser) holdUnchecked(c *Prepare) Result {
 	if refused || !passed && slices.ContainsFunc(c.Writes, g.surelyFails) {
 		return Result{Status: Die}
 	}
-	if g.doubts.attempts[c.Txn] = !passed; rivalled {
+	g.doubts.attempts[c.Txn] = !passed
+	if rivalled {
 		g.stray(c.receipt())
 	}
 	olds := make([]Version, len(c.Writes))

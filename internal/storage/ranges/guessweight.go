@@ -55,7 +55,8 @@ func (g *guesser) doubtsWeight(c *OnePhase) bool {
 			most += int64(length)
 			continue
 		}
-		if most += int64(max(length, u.longest)+u.set) + cells; u.hidden {
+		most += int64(max(length, u.longest)+u.set) + cells
+		if u.hidden {
 			segment, bytes := g.doubts.hiddenTexts(w.Key)
 			hidden[segment] = bytes
 		}

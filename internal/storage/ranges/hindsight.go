@@ -32,7 +32,8 @@ func hindsightOf(commands statemachine.Commands) hindsight {
 	for id, encoded := range commands {
 		h.logged[id] = true
 		c := commandIn(encoded)
-		switch n++; {
+		n++
+		switch {
 		case c.Split != nil:
 			h.lastSplit[c.Split.Right] = n
 		case c.Prepare != nil:

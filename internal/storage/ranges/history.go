@@ -105,7 +105,8 @@ func VersionsIn(in statemachine.Interval) (Versions, bool) {
 	padding := base.RowKey(0, nil) // a bound may be shorter than a table's id
 	v.FirstTable = (base.Key(in.Start[len(prefix):]) + padding).Table()
 	if end, ok := strings.CutPrefix(in.End, prefix); ok {
-		if v.LastTable = (base.Key(end) + padding).Table(); base.Key(end) <= base.TableSpan(v.LastTable).Start {
+		v.LastTable = (base.Key(end) + padding).Table()
+		if base.Key(end) <= base.TableSpan(v.LastTable).Start {
 			v.LastTable--
 		}
 	}

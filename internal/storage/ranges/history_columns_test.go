@@ -21,7 +21,8 @@ func TestHistoryCountsTheDroppedColumnsThatItKeeps(t *testing.T) {
 			}
 		}
 		r.expect(OK, Command{Alter: changed.At(2).History()})
-		if rewrite(); convertsBeforePin {
+		rewrite()
+		if convertsBeforePin {
 			r.expect(OK, Command{Convert: 1 << 30})
 		}
 		ts++

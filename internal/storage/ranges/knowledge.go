@@ -44,7 +44,8 @@ func Audit(committed []byte, tail []statemachine.Applied, states [][]byte) (all 
 		waiting, owed[v.Txn] = append(waiting, v.TS), true
 	}
 	for _, txn := range before.Prepared {
-		if least[txn.Txn] = txn.Above; txn.TS != 0 {
+		least[txn.Txn] = txn.Above
+		if txn.TS != 0 {
 			waiting = append(waiting, txn.TS)
 		}
 	}

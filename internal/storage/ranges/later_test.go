@@ -106,7 +106,8 @@ func TestInstantsReadTheSameWhateverIsWrittenAroundThem(t *testing.T) {
 					continue
 				}
 				for _, m := range []map[int]int64{rows, instant} {
-					if delete(m, id); m != nil && !deletes {
+					delete(m, id)
+					if m != nil && !deletes {
 						m[id] = int64(ts)
 					}
 				}
@@ -163,12 +164,14 @@ func wantPieces(t *testing.T, name string, all []*rig, ts base.Timestamp, rows m
 					continue
 				}
 				part, totals, _, vacant := r.read(ts, base.Span{Start: max(piece.Span.Start, r.span().Start), End: min(piece.Span.End, r.span().End)})
-				if got = append(got, part...); vacant && len(part) > 0 {
+				got = append(got, part...)
+				if vacant && len(part) > 0 {
 					t.Fatalf("%s: a span with %d rows passed for vacant", name, len(part))
 				}
 				sum.Add(totals)
 			}
-			if must.Equal(t, name+": a piece's totals", sum, piece.Totals); sum.In[base.NDJSON].Bytes > 2*smallSegment {
+			must.Equal(t, name+": a piece's totals", sum, piece.Totals)
+			if sum.In[base.NDJSON].Bytes > 2*smallSegment {
 				t.Fatalf("%s: a piece has the totals %v", name, sum)
 			}
 		}

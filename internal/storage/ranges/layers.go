@@ -33,7 +33,8 @@ func (r *Range) Layers() (changing, settled []byte) {
 func (r *Range) growingBuckets() (first, end int) {
 	var lastReady, last base.Timestamp
 	for _, p := range r.state.Pins {
-		if last = p.TS; p.Ready {
+		last = p.TS
+		if p.Ready {
 			lastReady = p.TS
 		}
 	}

@@ -22,7 +22,8 @@ func TestTheLatestLayersOpenAsTheWholeState(t *testing.T) {
 		return r.state.Pins[random.IntN(len(r.state.Pins))].TS
 	}
 	for range 3000 {
-		switch ts += 10; random.IntN(20) {
+		ts += 10
+		switch random.IntN(20) {
 		case 0, 1:
 			r.apply(Command{Arm: ts + 25}) // so that two writes come below it
 		case 2, 3:

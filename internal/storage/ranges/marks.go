@@ -70,7 +70,8 @@ func (w *Intent) isBeneath(q *Query) bool { return w.TS <= q.TS && q.touches(w.S
 func (m *marks) add(q Query) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.reads = append(m.reads, q); len(m.reads) > mostMarks {
+	m.reads = append(m.reads, q)
+	if len(m.reads) > mostMarks {
 		m.floor = max(m.floor, m.reads[0].TS)
 		m.reads[0], m.reads = Query{}, m.reads[1:]
 	}

@@ -57,7 +57,8 @@ func TestAMinimumIsExactInAnyOrder(t *testing.T) {
 			for j := range holders {
 				verdicts[j].Txn = attempt(holders[j].n)
 			}
-			if holders, verdicts[i].TS = slices.Delete(holders, i, i+1), base.Timestamp(n); random.IntN(5) == 0 {
+			holders, verdicts[i].TS = slices.Delete(holders, i, i+1), base.Timestamp(n)
+			if random.IntN(5) == 0 {
 				apply(Command{Abort: new(attempt(h.n))})
 				continue
 			}

@@ -83,7 +83,8 @@ func (r *Range) countForPins(key base.Key, ts base.Timestamp, changeAt func(base
 			panic("a write at " + ts.String() + " came after the instant " + p.TS.String() + " was complete")
 		}
 		j := segmentOf(p.Segments, key)
-		if p.Segments[j].Totals.Add(changeAt(p.Segments[j].Revision)); p.Cuts && p.Segments[j].outgrows(r.state.SegmentBytes) {
+		p.Segments[j].Totals.Add(changeAt(p.Segments[j].Revision))
+		if p.Cuts && p.Segments[j].outgrows(r.state.SegmentBytes) {
 			r.halvePiece(p, j)
 		}
 	}

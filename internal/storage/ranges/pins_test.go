@@ -126,7 +126,8 @@ func TestBucketsOnEveryShelfStayJustAsLongAsTheirPins(t *testing.T) {
 			for ts, values := range seen {
 				var want []string
 				for id, value := range values {
-					if want = append(want, fmt.Sprint(id, ",", value)); value != current[id] {
+					want = append(want, fmt.Sprint(id, ",", value))
+					if value != current[id] {
 						needed[version{id, value}] = true
 					}
 				}

@@ -79,7 +79,8 @@ func (r *Range) Begin(l *PendingQuery) (statemachine.Selection, Status) {
 	if l.Span.Start < r.span().Start || l.Span.End > r.span().End {
 		return statemachine.Selection{}, Moved
 	}
-	if r.keepRecent(); l.TS < r.recent.horizon {
+	r.keepRecent()
+	if l.TS < r.recent.horizon {
 		return statemachine.Selection{}, Stale
 	}
 	if !l.begun {
@@ -153,7 +154,8 @@ func (l *PendingQuery) Finish(stored statemachine.Records) (queryResult QueryRes
 	if queryResult.Full {
 		read, _ = l.Divide(queryResult.Rows[len(queryResult.Rows)-1].Key)
 	}
-	if l.unsettled = filter(l.unsettled, read.Overlaps); len(l.unsettled) > 0 {
+	l.unsettled = filter(l.unsettled, read.Overlaps)
+	if len(l.unsettled) > 0 {
 		return QueryResult{Status: Wait}, err
 	}
 	return queryResult, err

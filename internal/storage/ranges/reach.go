@@ -116,7 +116,8 @@ func (r reach) include(table *schema.Table, column int, b bounds, n schema.Numbe
 	} else {
 		b.high, fits = table.Sum(column, b.high, n)
 	}
-	if r[column] = b; fits && b.hasRow && b.hasMinimum {
+	r[column] = b
+	if fits && b.hasRow && b.hasMinimum {
 		least, _ := table.Sum(column, b.leastRow, b.debits) // it lies between low and high
 		return !least.Less(b.minimum)
 	}

@@ -114,11 +114,13 @@ func StateOfOutcomes(page func(statemachine.Interval) (keys []string, next strin
 		if err != nil {
 			return nil, err
 		}
-		if in.Start = next; len(keys) == 0 {
+		in.Start = next
+		if len(keys) == 0 {
 			continue
 		}
 		e := Epoch(binary.BigEndian.Uint32([]byte(keys[0][len(statemachine.RepeatSpace):])))
-		if in.Start = (e + 1).prefix(); e&lastingMark != 0 {
+		in.Start = (e + 1).prefix()
+		if e&lastingMark != 0 {
 			s.Lasting = append(s.Lasting, e)
 		} else {
 			s.Epochs = append(s.Epochs, e)
@@ -203,7 +205,8 @@ func (b *Rebuild) State() []byte {
 	s.Prepares = uint64(len(s.Prepared))
 	for i, txn := range s.Prepared {
 		// The serials of different ranges cannot be compared. With the latest barrier, a commit merely waits for all of its undecided blockers.
-		if txn.Serial = uint64(i + 1); txn.TS != 0 {
+		txn.Serial = uint64(i + 1)
+		if txn.TS != 0 {
 			txn.Barrier = s.Prepares
 		} else {
 			txn.Doomed = true

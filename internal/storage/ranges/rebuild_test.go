@@ -26,7 +26,8 @@ func rebuilt(without int, parts ...*rig) *rig {
 func TestARecoveredRangeHasTheTotalsOfTheRowsThatAreLeft(t *testing.T) {
 	r, same := newRig(t), newRig(t)
 	for id := 1; id <= 20; id++ {
-		if r.write(base.Timestamp(id), put(id, 1)); id != 7 {
+		r.write(base.Timestamp(id), put(id, 1))
+		if id != 7 {
 			same.write(base.Timestamp(id), put(id, 1))
 		}
 	}

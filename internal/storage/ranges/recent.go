@@ -55,7 +55,8 @@ func (r *Range) AgeRecent() {
 	for k.aged > 0 {
 		k.dropOldest()
 	}
-	if k.aged, k.idle = len(k.replaced), k.idle+1; k.idle > idleAges {
+	k.aged, k.idle = len(k.replaced), k.idle+1
+	if k.idle > idleAges {
 		r.recent = nil
 		r.marks.blur()
 	}

@@ -35,7 +35,8 @@ func (t *trace) doubt(key base.Key) *doubtedRow {
 		return row
 	}
 	row := &doubtedRow{before: t.r.current(key), known: t.knows(key), floor: t.r.state.HighestWrite}
-	if t.rows[key] = row; row.before.Row != nil {
+	t.rows[key] = row
+	if row.before.Row != nil {
 		row.floor = row.before.TS
 	}
 	if l := t.r.locks[key]; l != nil {
@@ -76,7 +77,8 @@ func (t *trace) applied(row *doubtedRow, goal *Range, atGoal statemachine.Lookup
 			was = w.ts != 0 && (waiting == nil || !goal.locks[w.Key].awaits(waiting))
 		case w.ts > row.before.TS:
 			// One that is not above the floor may be a second copy of a command.
-			if was, known = w.succeeded(goal, atGoal); !known || was && w.ts <= row.floor {
+			was, known = w.succeeded(goal, atGoal)
+			if !known || was && w.ts <= row.floor {
 				return nil, false
 			}
 		}

@@ -65,11 +65,13 @@ func newRig(t testing.TB) *rig {
 }
 
 func (r *rig) apply(c Command) statemachine.Outcome {
-	if c.Now = r.now; c.Key == "" {
+	c.Now = r.now
+	if c.Key == "" {
 		c.Key = r.span().Start
 	}
 	out := r.Apply(1, statemachine.Encode(nil, &c))
-	if r.unsaved = r.unsaved || out.SaveBeforeScan; out.Save {
+	r.unsaved = r.unsaved || out.SaveBeforeScan
+	if out.Save {
 		r.buffer.Commit()
 	}
 	return out

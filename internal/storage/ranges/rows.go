@@ -193,7 +193,8 @@ func (r *Range) replace(key base.Key, old Version, ts base.Timestamp, row schema
 	})
 	versions := &r.state.Segments[segment].Versions
 	*versions = versions.minus(sumOfVersion(old)).plus(sumOfVersion(now))
-	if r.count(segment, ts, change); revision != r.columns.Revision() {
+	r.count(segment, ts, change)
+	if revision != r.columns.Revision() {
 		r.countGrowth(key, len(row)-len(old.Row))
 	}
 	return now

@@ -59,7 +59,8 @@ func sumOf(segments []Segment) (sum base.Totals) {
 func (r *Range) count(i int, ts base.Timestamp, change base.Totals) {
 	s := &r.state.Segments[i]
 	s.Totals.Add(change)
-	if s.Oldest = min(s.Oldest, ts); !s.outgrows(r.state.SegmentBytes) {
+	s.Oldest = min(s.Oldest, ts)
+	if !s.outgrows(r.state.SegmentBytes) {
 		return
 	}
 	left, versions, at := r.measure(s.Revision, extentOf(r.state.Segments, i, r.span().End).Span, s.isHalvedBy)
@@ -157,7 +158,8 @@ func (r *Range) middle() base.Key {
 	segments := r.state.Segments
 	rest := sumOf(segments).In[base.NDJSON].Bytes / 2
 	for i := 1; i < len(segments); i++ {
-		if rest -= segments[i-1].bytes(); rest <= segments[i].bytes()/2 || i == len(segments)-1 {
+		rest -= segments[i-1].bytes()
+		if rest <= segments[i].bytes()/2 || i == len(segments)-1 {
 			return segments[i].Start
 		}
 	}

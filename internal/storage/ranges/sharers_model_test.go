@@ -123,7 +123,8 @@ func (r *naiveRow) admit(w naiveWrite, age Age) (_ Status, overflows bool) {
 		return OK, false
 	}
 	if !w.exclusive && !r.holders[0].exclusive {
-		if overflows = !r.roomy(all); !overflows {
+		overflows = !r.roomy(all)
+		if !overflows {
 			return OK, false
 		}
 	}
@@ -254,7 +255,8 @@ func (c *contest) prepare() {
 	command := prepare(txn.serial, writes...)
 	command.Prepare.Age, command.Prepare.Above = txn.age, txn.above
 	result := c.apply(r, command)
-	if must.Equal(c.t, fmt.Sprint("the status at step ", c.step), result.Status, want); want != OK {
+	must.Equal(c.t, fmt.Sprint("the status at step ", c.step), result.Status, want)
+	if want != OK {
 		return
 	}
 	for _, w := range naive {

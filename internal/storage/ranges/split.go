@@ -35,7 +35,8 @@ func (r *Range) split(at base.Key, s *Split) (Result, *statemachine.Child) {
 		}
 	}
 	// The left half goes on owning its shelves unless the right has a share of one.
-	if right.Splits++; !s.DivideHistory || slices.ContainsFunc(right.Buckets, func(b Bucket) bool { return whole.owns(b.Shelf) }) {
+	right.Splits++
+	if !s.DivideHistory || slices.ContainsFunc(right.Buckets, func(b Bucket) bool { return whole.owns(b.Shelf) }) {
 		left.Splits++
 	}
 	r.index(left)

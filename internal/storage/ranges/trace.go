@@ -46,7 +46,8 @@ func (r *Range) Trace(follow base.Key, stored statemachine.Lookup) statemachine.
 		}
 	}
 	for key, l := range r.locks {
-		if t.latest = max(t.latest, l.highest()); !t.knows(key) {
+		t.latest = max(t.latest, l.highest())
+		if !t.knows(key) {
 			t.doubt(key)
 		}
 	}
@@ -84,10 +85,12 @@ func (t *trace) Apply(term uint64, encoded []byte) bool {
 		return false
 	}
 	r := t.r
-	if r.advance(c.Now, c.KeepUntil); !r.span().Contains(c.Key) || t.passesOver(&c) {
+	r.advance(c.Now, c.KeepUntil)
+	if !r.span().Contains(c.Key) || t.passesOver(&c) {
 		return true
 	}
-	if c.Convert = 0; c.Split != nil {
+	c.Convert = 0
+	if c.Split != nil {
 		c.Split.DivideHistory = false
 	}
 	t.refiled = t.refiled || c.Undo && !r.state.Undo && len(r.state.Pins) > 0 || slices.ContainsFunc(c.Unpin, func(ts base.Timestamp) bool { return r.pin(ts) != nil })
@@ -98,7 +101,8 @@ func (t *trace) Apply(term uint64, encoded []byte) bool {
 		return true
 	}
 	var err error
-	if t.fixed = nil; child.Descriptor.Span.Contains(t.follow) {
+	t.fixed = nil
+	if child.Descriptor.Span.Contains(t.follow) {
 		t.r, err = OpenSharing(child.State, r.store, r.tableOf)
 	}
 	return err == nil
@@ -142,7 +146,8 @@ func (t *trace) passesOver(c *Command) bool {
 			return false
 		}
 		t.noteVerdicts(c)
-		if r.abort(c.Decide.Txn); c.Decide.Failure != nil {
+		r.abort(c.Decide.Txn)
+		if c.Decide.Failure != nil {
 			t.doubtOutcome(at)
 		} else {
 			t.veto = max(t.veto, c.Decide.Txn.Began+1)

@@ -242,7 +242,8 @@ func (l *randomLog) step() {
 		l.open = slices.Delete(l.open, i, i+1)
 	case choice < 90 && len(l.late) > 0:
 		i := l.IntN(len(l.late))
-		if l.send(l.late[i]); l.IntN(5) > 0 {
+		l.send(l.late[i])
+		if l.IntN(5) > 0 {
 			l.late = slices.Delete(l.late, i, i+1)
 		}
 	case choice < 90:

@@ -156,7 +156,8 @@ func unheldIn(log [][]byte, commits map[TxnID]base.Timestamp) map[int]bool {
 			if last := byPart[part]; last != nil && last.Txn.Coordinator == p.Txn.Coordinator && last.Txn.Serial < p.Txn.Serial {
 				end(last.Txn)
 			}
-			if byPart[part] = p; commits[p.Txn] != 0 {
+			byPart[part] = p
+			if commits[p.Txn] != 0 {
 				committing[p.Txn] = p.Writes
 				break
 			}

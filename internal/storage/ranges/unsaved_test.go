@@ -45,7 +45,8 @@ func TestARowIsUnsavedUnlessEachLoggedWriteIsShownToBeStoredOrRefused(t *testing
 			r.write(10, put(1, 0), put(2, 0))
 			var log [][]byte
 			for i, command := range c.log {
-				if log = append(log, statemachine.Encode(nil, &command)); i < c.flushed {
+				log = append(log, statemachine.Encode(nil, &command))
+				if i < c.flushed {
 					r.apply(command)
 				}
 			}

@@ -70,7 +70,8 @@ func TestCandidatesGiveTheRecordsOfTheSumsMomentOrNone(t *testing.T) {
 			gathered.Add(c)
 		}
 		got, solved := gathered.Solve(sum)
-		if must.Equal(t, "whether it is solved", solved, !bytes.Equal(then[gone.Key], gone.Value)); solved {
+		must.Equal(t, "whether it is solved", solved, !bytes.Equal(then[gone.Key], gone.Value))
+		if solved {
 			must.Equal(t, "the records", records(got), then)
 		}
 	}
@@ -81,7 +82,8 @@ func TestTheRecordsAreFoundHoweverManyCandidatesAreWrong(t *testing.T) {
 	for i := range 200_000 {
 		key := fmt.Sprint(i / 2)
 		value := []byte{byte(i % 2)}
-		if gathered.Add(Candidate{key, value}); i%3 == 0 {
+		gathered.Add(Candidate{key, value})
+		if i%3 == 0 {
 			want[key] = value
 		}
 	}

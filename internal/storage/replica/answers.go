@@ -226,8 +226,11 @@ func (g *group) checkQuorum() {
 	}
 	if g.countsLikeRaft() || g.isQuorum(g.heardWithin(electionTicks*tick)) {
 		g.ticksWithoutQuorum = 0
-	} else if g.ticksWithoutQuorum++; g.ticksWithoutQuorum > electionTicks {
-		g.stepDown()
+	} else {
+		g.ticksWithoutQuorum++
+		if g.ticksWithoutQuorum > electionTicks {
+			g.stepDown()
+		}
 	}
 }
 
@@ -257,7 +260,8 @@ func (g *group) stepVoteRequest(m *wire.Message) {
 	if hasVote() {
 		return
 	}
-	if g.step(m.Message); hasVote() {
+	g.step(m.Message)
+	if hasVote() {
 		g.votedFor = m.Commit
 	}
 }

@@ -41,7 +41,8 @@ func (e *election) note(next raftpb.HardState) {
 
 // waitsForElection reports whether the group leaves this tick out. It tells the other members while its own vote is being saved.
 func (g *group) waitsForElection() bool {
-	if g.election.note(g.hard); g.Leadership().Node == 0 {
+	g.election.note(g.hard)
+	if g.Leadership().Node == 0 {
 		if saved := g.log.HardState(); g.hard.Vote != raft.None && (saved.Term < g.hard.Term || saved.Vote == raft.None) && g.host.logAnswers() {
 			g.wakeMembers(g.hard.Term)
 			return true

@@ -59,7 +59,8 @@ func TestAnElectionWaitsForTheVotesOfSlowDisks(t *testing.T) {
 						defer delay.Store(0)
 						submit(r.leader("k", 1), "j b")
 						time.Sleep(tick)
-						if r.crash(1); restarts {
+						r.crash(1)
+						if restarts {
 							r.start(1)
 							running = append(running, 1)
 						}

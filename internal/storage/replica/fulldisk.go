@@ -55,7 +55,8 @@ func (h *Host) yieldRoom() {
 	if h.Damaged || h.yieldedAt != 0 && h.now()-h.yieldedAt < yieldRoomEvery {
 		return
 	}
-	if h.yieldedAt = h.now(); h.SpilledBytes() > 0 {
+	h.yieldedAt = h.now()
+	if h.SpilledBytes() > 0 {
 		h.retention.Spill().Clear()
 		return
 	}

@@ -38,7 +38,8 @@ func TestALogWaitsForRoomAndGivesUpWhatTheStoreHas(t *testing.T) {
 			})
 			h, leader, text := r.host(1), r.leader("k", 1), strings.Repeat("x", 4<<10)
 			for i := range 50 {
-				if must.Do(propose(leader, "k "+text)); i == 39 {
+				must.Do(propose(leader, "k "+text))
+				if i == 39 {
 					h.Checkpoint()
 				}
 			}
@@ -131,7 +132,8 @@ func TestALogGivesUpItsOldEntriesWhenRoomIsWanted(t *testing.T) {
 		h.Checkpoint()
 		before := h.Log.Size()
 		h.WantRoom(true)
-		if time.Sleep(time.Minute); h.Log.Size() > before/2 {
+		time.Sleep(time.Minute)
+		if h.Log.Size() > before/2 {
 			t.Fatalf("the log went from %d to %d bytes", before, h.Log.Size())
 		}
 	})

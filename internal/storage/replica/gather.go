@@ -54,7 +54,8 @@ func (all *gathered) add(data []byte, done Done) {
 func (g *group) gather(data []byte, done Done) {
 	g.wakeForRequest()
 	g.gathered.add(data, done)
-	if g.gathered.due = true; g.gathered.bytes >= bulkBytes { // Raft takes or drops them all, by their size
+	g.gathered.due = true
+	if g.gathered.bytes >= bulkBytes { // Raft takes or drops them all, by their size
 		g.proposeGathered()
 	}
 }

@@ -123,7 +123,8 @@ func (g *group) receive(m *wire.Message) {
 			if m.Type == raftpb.MsgHeartbeat {
 				g.takeHeartbeat(m)
 			} else if g.contradicts(m) {
-				if g.forked.Store(true); g.host.Forked != nil {
+				g.forked.Store(true)
+				if g.host.Forked != nil {
 					g.host.Forked()
 				}
 				return
@@ -171,7 +172,8 @@ func (g *group) receive(m *wire.Message) {
 // takeHeartbeat keeps a heartbeat's commit index only if the log has that leader's own entry there. Raft takes it on trust,
 // since it never exceeds what the follower has acknowledged, but a disk that has gone back may have another entry, or none.
 func (g *group) takeHeartbeat(m *wire.Message) {
-	if g.needed.Store(m.Kind == wire.Needed); m.Commit > g.hard.Commit {
+	g.needed.Store(m.Kind == wire.Needed)
+	if m.Commit > g.hard.Commit {
 		if term, err := g.log.Term(m.Commit); err != nil || term != m.Term {
 			m.Commit = 0
 		}
@@ -204,7 +206,8 @@ func (g *group) tick(diskStalled bool) {
 	if g.forked.Load() {
 		return
 	}
-	if g.seekConfirmation(); g.sleep.asleep {
+	g.seekConfirmation()
+	if g.sleep.asleep {
 		g.wakeIfNeeded()
 		return
 	}
@@ -213,7 +216,8 @@ func (g *group) tick(diskStalled bool) {
 	}
 	g.touch()
 	g.hurrySnapshots()
-	if g.raft.Tick(); g.leading {
+	g.raft.Tick()
+	if g.leading {
 		g.checkQuorum()
 		g.settleMembers()
 	}
@@ -252,7 +256,8 @@ func (g *group) process() {
 	if g.halted() {
 		return
 	}
-	if g.release(); g.leading {
+	g.release()
+	if g.leading {
 		g.proposeForConfirmation()
 	}
 	if g.invitation != nil && g.appliedIndex >= g.raft.BasicStatus().Commit {
@@ -278,7 +283,8 @@ func (g *group) process() {
 		if !raft.IsEmptyHardState(rd.HardState) {
 			g.hard = rd.HardState
 		}
-		if g.publishReadState(); g.rangeID == base.MetaRange {
+		g.publishReadState()
+		if g.rangeID == base.MetaRange {
 			g.publishMetaChange(rd.Entries)
 		}
 		for i := range rd.Messages {
@@ -342,7 +348,8 @@ func (g *group) noteLeader() {
 	if g.leading {
 		g.deposed = g.stepper.now
 	}
-	if g.leading = status.RaftState == raft.StateLeader; g.leading {
+	g.leading = status.RaftState == raft.StateLeader
+	if g.leading {
 		// A new leader's first act is to append an empty entry.
 		first := g.lastIndex
 		g.led.Store(&raftlog.Position{Index: first, Term: status.Term})
@@ -355,7 +362,8 @@ func (g *group) noteLeader() {
 		g.host.Changed()
 	}
 	for _, p := range g.peers {
-		if p.due = 0; g.leading && p.run != 0 {
+		p.due = 0
+		if g.leading && p.run != 0 {
 			p.due = g.readBarrier.termStart // its run began before this term did
 		}
 	}

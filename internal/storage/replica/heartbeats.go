@@ -42,7 +42,8 @@ func (s *stepper) neighbour(node base.NodeID) *neighbour {
 func (s *stepper) sendNodeHeartbeats(diskStalled bool) {
 	healthy := !diskStalled && !s.host.leaving.Load() && s.host.Store.Backpressure() == store.NoBackpressure
 	for i, n := range s.neighbours {
-		if s.neighbours[i].awake = false; n.awake && healthy {
+		s.neighbours[i].awake = false
+		if n.awake && healthy {
 			s.out.Add(0, wire.NodeHeartbeat, &raftpb.Message{From: uint64(s.host.Node), To: uint64(n.node)})
 		}
 	}

@@ -136,7 +136,8 @@ func TestAReplicaThatMissedASplitAndTheLogCatchesUpBySnapshot(t *testing.T) {
 		r.start(3)
 		r.awaitValue(3, "b", "12")
 		r.awaitValue(3, "x", "12")
-		if synctest.Wait(); r.installed != 2 {
+		synctest.Wait()
+		if r.installed != 2 {
 			t.Fatalf("%d snapshots were installed, want one for each half", r.installed)
 		}
 		// It now makes a majority, with nothing but what it has synced.

@@ -27,7 +27,8 @@ func (g *group) settleMembers() {
 		g.ticksUnsettled = 0
 		return
 	}
-	if g.ticksUnsettled++; g.ticksUnsettled%settleTicks != 0 {
+	g.ticksUnsettled++
+	if g.ticksUnsettled%settleTicks != 0 {
 		return
 	}
 	g.host.running.Go(func() { // if it fails, a later tick tries again

@@ -62,7 +62,8 @@ func (g *group) handOver(to base.NodeID) bool {
 			best, furthest = id, p.Match
 		}
 	})
-	if g.wake(); best == 0 {
+	g.wake()
+	if best == 0 {
 		return false
 	}
 	g.proposeGathered()

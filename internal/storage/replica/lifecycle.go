@@ -168,7 +168,8 @@ func (r *Replica) startLocked(firstLeader base.NodeID) {
 		r.group, h.raft.groups[r.rangeID] = g, g
 		g.promise = promise{leader: firstLeader, since: h.raft.now}
 		g.peer(r.id)
-		if r.confirmed.Store(h.raft.trust.covers(r.Descriptor())); !r.Confirmed() {
+		r.confirmed.Store(h.raft.trust.covers(r.Descriptor()))
+		if !r.Confirmed() {
 			g.announce()
 		}
 		g.touch()

@@ -100,7 +100,8 @@ func (r *Replica) allAlive(d base.Descriptor) bool {
 func countWorking(d base.Descriptor, caughtUp []base.ReplicaID, besides base.Replica) (voters, working int) {
 	for _, other := range d.Replicas {
 		if other != besides && !other.Learner {
-			if voters++; slices.Contains(caughtUp, other.ID) {
+			voters++
+			if slices.Contains(caughtUp, other.ID) {
 				working++
 			}
 		}

@@ -74,7 +74,8 @@ func TestNoStepOfARepairNeedsBothVotersThatStay(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 				defer cancel()
 				_ = leader.AddVoter(ctx, 4, 3)
-				if r.crash(2); powerCut {
+				r.crash(2)
+				if powerCut {
 					r.host(1).Checkpoint()
 					r.crash(1, 4)
 					r.start(1)

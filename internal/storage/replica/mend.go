@@ -78,7 +78,8 @@ func (r *Replica) mend() {
 			h.Logger.Info("mended a replica from its peers", "range", r.rangeID)
 			return
 		}
-		if pause = min(2*pause, mend.LongestPause); pause == mend.LongestPause {
+		pause = min(2*pause, mend.LongestPause)
+		if pause == mend.LongestPause {
 			h.Logger.Error("cannot mend a replica yet", "range", r.rangeID, "error", err)
 		}
 	}

@@ -271,7 +271,8 @@ func TestEntriesThatNoObserverTakesAreNotFetchedInALoop(t *testing.T) {
 		r.lose(func(_, _ base.NodeID, m *wire.Message) bool { return m.Kind == wire.Tail && int(fetches.Add(1)) > most })
 		r.check(errors.Join(r.host(exportNode).Replica(firstRange).halt(), propose(leader, "b 1")))
 		feed.CatchUp(t.Context(), "b")
-		if time.Sleep(time.Second); int(fetches.Load()) > most {
+		time.Sleep(time.Second)
+		if int(fetches.Load()) > most {
 			t.Errorf("it fetched over %d times in a second", most)
 		}
 	})

@@ -16,7 +16,8 @@ func (r *Replica) Preview(command []byte, done Done) {
 	// One goroutine waits for all. If each took the lock in turn, the log would be applied only once for each pass through their line.
 	r.inboxMu.Lock()
 	defer r.inboxMu.Unlock()
-	if r.previews = append(r.previews, previewCall{command, done}); len(r.previews) == 1 {
+	r.previews = append(r.previews, previewCall{command, done})
+	if len(r.previews) == 1 {
 		go r.previewWaiting()
 	}
 }

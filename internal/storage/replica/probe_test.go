@@ -65,7 +65,8 @@ func TestReadsDoNotMultiplyProbes(t *testing.T) {
 			r.reads(leader, "b", "")
 			time.Sleep(time.Millisecond)
 		}
-		if r.heal(); probes > 20 {
+		r.heal()
+		if probes > 20 {
 			t.Errorf("200 reads set off %d probes", probes)
 		}
 	})

@@ -178,7 +178,8 @@ func (ps openPolls) retry(ctx context.Context) (readindex.Confirmation, error) {
 			g.publishReadState()
 			now := r.readState.Load()
 			if began == nil && now != nil {
-				if began = now; r.Progress() < now.needs {
+				began = now
+				if r.Progress() < now.needs {
 					g.readBarrier.waiting = append(g.readBarrier.waiting, applyWaiter{now.needs, applied})
 				}
 			}

@@ -194,7 +194,8 @@ func TestAFollowerKeepsItsPromise(t *testing.T) {
 						t.Fatal("it would elect another just after it heard from its leader")
 					}
 				}
-				if time.Sleep(tick); !r.wouldVote(2, 3) {
+				time.Sleep(tick)
+				if !r.wouldVote(2, 3) {
 					t.Fatal("it would not vote once its promise had run out")
 				}
 			})

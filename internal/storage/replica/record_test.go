@@ -22,7 +22,8 @@ func storedParts(t *testing.T, h *Host) (count int) {
 	view := h.Store.View()
 	defer view.Close()
 	view.Scan(record.PartKey(firstRange, 0), record.PartKey(secondRange, 0), func(key, value []byte) bool {
-		if count++; len(value) > record.HeaderLen+record.PartBytes {
+		count++
+		if len(value) > record.HeaderLen+record.PartBytes {
 			t.Errorf("%q has %d bytes", key, len(value))
 		}
 		return true

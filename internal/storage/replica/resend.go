@@ -195,7 +195,8 @@ func (g *group) sendSlice(to base.ReplicaID, slice []raftpb.Entry, last bool) {
 	prompt := raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: uint64(to), To: uint64(g.id), Term: g.raft.BasicStatus().Term}
 	r.slice = slice
 	g.step(prompt)
-	if r.slice = nil; last && g.nextFor(to) == slice[len(slice)-1].Index+1 {
+	r.slice = nil
+	if last && g.nextFor(to) == slice[len(slice)-1].Index+1 {
 		r.finishesUp = true
 		g.step(prompt)
 		r.finishesUp = false

@@ -129,7 +129,8 @@ func (n *notebook) Apply(_ uint64, command []byte) statemachine.Outcome {
 	if word, rest, _ := strings.Cut(string(command), " "); word == "split" {
 		n.descriptor.Generation++
 		right := n.descriptor
-		if right.ID = secondRange; right.Span.End != "z" {
+		right.ID = secondRange
+		if right.Span.End != "z" {
 			right.ID++
 		}
 		right.Span.Start, n.descriptor.Span.End = base.Key(rest), base.Key(rest)
@@ -254,7 +255,8 @@ func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
 	h.SetSpillBudget(r.spillBytes)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.hosts[id] = h; !r.noCatalog {
+	r.hosts[id] = h
+	if !r.noCatalog {
 		h.SetExpulsions(lastTable, r.expelled)
 	}
 	for _, send := range r.starting[id] {
@@ -318,7 +320,8 @@ func (r *rig) isolate(id base.NodeID) {
 func (r *rig) await(what string, done func() bool) {
 	r.t.Helper()
 	for deadline := time.Now().Add(20 * time.Second); ; time.Sleep(time.Millisecond) {
-		if synctest.Wait(); done() {
+		synctest.Wait()
+		if done() {
 			return
 		}
 		if time.Now().After(deadline) {

@@ -86,7 +86,8 @@ func (h *Host) ArchivePage(in statemachine.Interval) (store.Page, error) {
 // Each entry of the question is where one of that node's logs has been cut, with the range as its data. Only a state from
 // there on is of use to it. So the answer is a rejection too while some replica has yet to apply such an entry that it has.
 func (h *Host) memberships(node base.NodeID, q *raftpb.Message) (answer raftpb.Message) {
-	if answer.Reject = !h.lifecycle.TryLock(); !answer.Reject { // a replica that is being replaced is absent for a moment
+	answer.Reject = !h.lifecycle.TryLock()
+	if !answer.Reject { // a replica that is being replaced is absent for a moment
 		defer h.lifecycle.Unlock()
 	}
 	before := len(h.Replicas())

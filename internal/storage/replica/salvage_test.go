@@ -119,7 +119,8 @@ func TestALoneVoterOutlastsABitFlippedAnywhereInItsStore(t *testing.T) {
 			r.write("b", "x 2", "split m", "b 2")
 			r.write("x", "x 3")
 			r.loseState()
-			if beyond = !flipAt(r.disks[1], int64(at)); beyond {
+			beyond = !flipAt(r.disks[1], int64(at))
+			if beyond {
 				return
 			}
 			r.start(1)
@@ -261,7 +262,8 @@ func TestAReplayedSplitDoesNotBeginARangeAgainThatHasGoneOn(t *testing.T) {
 				r.write("b", "split m", "b 2", "keep "+stateText("b"))
 				r.write("x", "x 2", "keep "+stateText("x"))
 				lost := []base.Key{"b"}
-				if goOn(r); r.host(1).Holding("x") != nil {
+				goOn(r)
+				if r.host(1).Holding("x") != nil {
 					lost = append(lost, "x")
 				}
 				last := must.Get(r.host(1).Log.Group(secondRange).LastIndex())

@@ -52,7 +52,8 @@ func (g *group) wakeIfNeeded() {
 
 // fallAsleep puts an idle leader and its followers to sleep, if they have nothing left to agree on.
 func (g *group) fallAsleep() bool {
-	if g.sleep.idle++; g.sleep.idle < idleTicks || g.host.leaving.Load() {
+	g.sleep.idle++
+	if g.sleep.idle < idleTicks || g.host.leaving.Load() {
 		return false
 	}
 	status := g.raft.BasicStatus()

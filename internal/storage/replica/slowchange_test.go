@@ -34,7 +34,8 @@ func TestALeaderAnswersReadsWhileItsLogIsSlowToRecordADemotion(t *testing.T) {
 		go leader.Demote(t.Context(), 3) //nolint:errcheck // it is cut short
 		synctest.Wait()
 		stallLog(leader.host.writer, resume)
-		if r.heal(); len(acks) == 0 || !answersAtOnce() {
+		r.heal()
+		if len(acks) == 0 || !answersAtOnce() {
 			t.Fatal("the demotion was not logged, or the stalled log alone holds up a read")
 		}
 		for len(acks) > 0 {

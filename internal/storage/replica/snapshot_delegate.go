@@ -39,7 +39,8 @@ func (h *Host) repairs(d base.Descriptor, to base.ReplicaID) bool {
 // paceOf returns the pace of one end of a snapshot, and a function to call when that has ended.
 func (h *Host) paceOf(d base.Descriptor, to base.ReplicaID, sending bool) (pace func(context.Context, int) error, end func()) {
 	c := Copy{Repairs: h.repairs(d, to), Sending: sending}
-	if end = func() {}; c.Repairs {
+	end = func() {}
+	if c.Repairs {
 		h.repairsUnderWay.Add(1)
 		end = func() { h.repairsUnderWay.Add(-1) }
 	}

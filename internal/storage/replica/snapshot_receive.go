@@ -80,7 +80,8 @@ func (h *Host) importSnapshot(body io.Reader) error {
 	if !files.Admit() { // the history of the replica that it replaces may be what is in the way
 		h.lifecycle.Lock()
 		err := h.makeWay(d, rec)
-		if h.lifecycle.Unlock(); err != nil {
+		h.lifecycle.Unlock()
+		if err != nil {
 			return err
 		}
 		files.AwaitRoom(h.ctx)

@@ -95,7 +95,8 @@ func (g *group) sendSnapshot(to base.ReplicaID) {
 		defer hurry()
 		index, err := g.shipInTurn(patience, to)
 		uncopyable := errors.Is(err, errHeld) || errors.Is(err, peerview.ErrUnreadable)
-		if g.uncopyable.Store(uncopyable); err != nil {
+		g.uncopyable.Store(uncopyable)
+		if err != nil {
 			h.Logger.Debug("could not send a snapshot", "range", g.rangeID, "node", to.Node(), "error", err)
 			time.Sleep(snapshotRetry)
 		}
@@ -154,7 +155,8 @@ func (g *group) confirmNeed(to base.ReplicaID) (uint64, error) {
 	var index atomic.Uint64
 	var missing atomic.Bool
 	err := g.host.inRaft(func() {
-		if missing.Store(g.isMissing(to)); !g.halted() && (missing.Load() || g.raft.Status().Progress[uint64(to)].State == tracker.StateSnapshot) {
+		missing.Store(g.isMissing(to))
+		if !g.halted() && (missing.Load() || g.raft.Status().Progress[uint64(to)].State == tracker.StateSnapshot) {
 			index.Store(g.appliedIndex)
 			g.transferTo(to).from = g.appliedIndex
 		}
@@ -219,7 +221,8 @@ func (r *Replica) read(without base.NodeID, pace func(context.Context, int) erro
 	held := make(chan struct{})
 	leaveBehind := sync.OnceFunc(func() { close(held) })
 	watchdog := time.AfterFunc(snapshot.StallTime, func() {
-		if cancel(); h.Damaged {
+		cancel()
+		if h.Damaged {
 			h.steps.Push(r.passToAnyVoter)
 			leaveBehind()
 		}
@@ -229,7 +232,8 @@ func (r *Replica) read(without base.NodeID, pace func(context.Context, int) erro
 		return base.WriterFunc(func(p []byte) (int, error) {
 			watchdog.Stop()
 			err := pace(ctx, len(p))
-			if watchdog.Reset(snapshot.StallTime); err != nil {
+			watchdog.Reset(snapshot.StallTime)
+			if err != nil {
 				return 0, err
 			}
 			return w.Write(p)

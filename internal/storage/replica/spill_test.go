@@ -60,7 +60,8 @@ func (a *absence) ends(snapshots int) {
 	a.mu.Lock()
 	offered, resent := a.offered, a.resent
 	a.mu.Unlock()
-	if must.Equal(a.t, "snapshots sent", offered, snapshots); resent > a.missed*11/10 {
+	must.Equal(a.t, "snapshots sent", offered, snapshots)
+	if resent > a.missed*11/10 {
 		a.t.Fatalf("it missed %d bytes, and was sent %d", a.missed, resent)
 	}
 	for _, id := range []base.NodeID{1, 2} {

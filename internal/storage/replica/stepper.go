@@ -71,7 +71,8 @@ func (s *stepper) run() {
 			return
 		}
 		s.combiner.Hold()
-		if s.round(due); due {
+		s.round(due)
+		if due {
 			timer.Reset(tick)
 		}
 		s.combiner.Release()
@@ -136,7 +137,8 @@ func (s *stepper) round(withTick bool) {
 }
 
 func (s *stepper) tick() {
-	if s.ticks++; s.ticks%electionTicks == 0 {
+	s.ticks++
+	if s.ticks%electionTicks == 0 {
 		maps.DeleteFunc(s.early, func(id base.RangeID, _ wire.Message) bool { return !s.host.isArriving(id) })
 	}
 	s.storeHangs = s.host.Store.Hangs(s.now)

@@ -137,7 +137,8 @@ func (s *storm) changeMembers(id base.NodeID) {
 		if expulsion := (base.Expulsion{Range: d.ID, Replica: member.ID}); s.expels && draw == 0 && member.ID != 0 && quorum.HasPair(d) && !slices.ContainsFunc(s.expelled, func(e base.Expulsion) bool { return e.Range == d.ID }) {
 			s.expelled = append(s.expelled, expulsion)
 		}
-		if rep.host.SetExpulsions(lastTable, s.expelled); !rep.Leads() || leaver == id {
+		rep.host.SetExpulsions(lastTable, s.expelled)
+		if !rep.Leads() || leaver == id {
 			continue
 		}
 		s.calls.Go(func() {
@@ -161,7 +162,8 @@ func (s *storm) use() {
 		}
 		if span.Contains("b") && span.Contains("x") {
 			// The notebook would apply a command for a key that a split has taken away, so only the left key is used until then.
-			if span.End = "m"; s.serial > 20 && !s.split {
+			span.End = "m"
+			if s.serial > 20 && !s.split {
 				s.split = true
 				submit(rep, "split m")
 			}
@@ -180,7 +182,8 @@ func (s *storm) write(rep *Replica, key base.Key) {
 	text := fmt.Sprintf("<%d>", s.serial)
 	submit(rep, "erase "+string(key)+"."+strings.Repeat(".", s.random.IntN(4<<10))) // so that logs are cut, and snapshots are needed
 	rep.Propose([]byte(string(key)+" "+text), false, func(_ []byte, err error) {
-		if s.mu.Lock(); err == nil {
+		s.mu.Lock()
+		if err == nil {
 			s.acknowledged[key] = append(s.acknowledged[key], text)
 		}
 		s.mu.Unlock()
@@ -221,7 +224,8 @@ func (s *storm) settle() bool {
 		s.host(id).SetExpulsions(lastTable, s.expelled)
 	}
 	for try := range 100 {
-		if time.Sleep(time.Second); try == 20 && len(s.expelled) > 0 && !s.wentBack {
+		time.Sleep(time.Second)
+		if try == 20 && len(s.expelled) > 0 && !s.wentBack {
 			for _, id := range s.nodes {
 				s.host(id).Vouch()
 			}
@@ -253,7 +257,8 @@ func (s *storm) tend() (done bool) {
 		if member, _ := d.On(rep.host.Node); member.ID < rep.id && member.ID != 0 || member.ID == rep.id {
 			continue
 		}
-		if done = false; d.Generation >= rep.Descriptor().Generation && rep.host.HaveReached(d) {
+		done = false
+		if d.Generation >= rep.Descriptor().Generation && rep.host.HaveReached(d) {
 			rep.host.Remove(rep)
 		}
 	}

@@ -157,7 +157,8 @@ func surviveBesideALongerLog(t *testing.T, version base.Version) {
 		r.crash(1)
 		r.heal()
 		r.clusterVersion.Store(uint32(version))
-		if r.expel(1, 2, 3); version < longerLogSince {
+		r.expel(1, 2, 3)
+		if version < longerLogSince {
 			r.servesNothing(2, 3)
 			r.clusterVersion.Store(longerLogSince)
 		}

@@ -157,7 +157,8 @@ func (g *group) stamp(m *raftpb.Message) *raftpb.Message {
 		m.Commit = g.votedFor
 	}
 	if !g.Confirmed() {
-		if m.Vote = g.stepper.trust.run; isAgreement(m) {
+		m.Vote = g.stepper.trust.run
+		if isAgreement(m) {
 			for _, node := range g.excludedPartners() {
 				m.Context = binary.BigEndian.AppendUint32(m.Context, uint32(node))
 			}
@@ -175,13 +176,16 @@ func (g *group) hear(m *wire.Message) {
 	if p.run != m.Vote {
 		p.run, p.due = m.Vote, 0
 	}
-	if p.heard, p.heardAt = true, g.stepper.now; p.run == 0 {
+	p.heard, p.heardAt = true, g.stepper.now
+	if p.run == 0 {
 		return
 	}
-	if g.wake(); p.due == 0 && g.leading {
+	g.wake()
+	if p.due == 0 && g.leading {
 		p.due = g.lastIndex + 1
 	}
-	if p.asks = true; isAgreement(&m.Message) {
+	p.asks = true
+	if isAgreement(&m.Message) {
 		p.excludes = p.excludes[:0]
 		for node := range slices.Chunk(m.Context[:len(m.Context)/4*4], 4) {
 			p.excludes = append(p.excludes, base.NodeID(binary.BigEndian.Uint32(node)))
@@ -199,7 +203,8 @@ func (g *group) proposeForConfirmation() {
 // confirmMembers confirms the leader, and those members that hold their entries. It reports whether one waits for the leader to apply.
 func (g *group) confirmMembers() (awaits bool) {
 	if !g.Confirmed() {
-		if awaits = g.appliedIndex < g.readBarrier.termStart; !awaits {
+		awaits = g.appliedIndex < g.readBarrier.termStart
+		if !awaits {
 			g.stepper.trust.add(g.Descriptor())
 			g.becomeConfirmed()
 		}

@@ -82,7 +82,8 @@ func TestAnOldDiskMakesNoMajorityWithAStaleNode(t *testing.T) {
 				r.crash(1)
 				r.putBack(2, image)
 				want := "range 2: unconfirmed [2], for [1], vouching true"
-				if r.heal(); r.host(3) == nil {
+				r.heal()
+				if r.host(3) == nil {
 					r.start(3)
 					want = "range 2: unconfirmed [2 3], for [1], vouching true"
 				}

@@ -35,7 +35,8 @@ func (r *Replica) takeView(proposal uint64) {
 // keepView replaces the view that is kept for a node. It returns nil unless the replica is whole. The caller holds r.mu.
 func (r *Replica) keepView(owner base.NodeID) *peerview.View {
 	var c peerview.Contents
-	if c.Snapshot, c.Records = r.capture(); c.Records == nil {
+	c.Snapshot, c.Records = r.capture()
+	if c.Records == nil {
 		return nil
 	}
 	if _, restores := r.machine.(recordsum.Machine); owner != 0 && r.host.Damaged && !restores { // which would empty what is frozen

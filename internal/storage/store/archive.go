@@ -138,7 +138,8 @@ func (s *Store) editOutdated(edit func([]statemachine.Interval) []statemachine.I
 	s.archive.Lock()
 	defer s.archive.Unlock()
 	all, err := s.cfg.archives()
-	if s.check(err); len(all) == 0 {
+	s.check(err)
+	if len(all) == 0 {
 		return
 	}
 	last := all[len(all)-1]

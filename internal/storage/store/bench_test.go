@@ -30,7 +30,8 @@ func BenchmarkUpdate(b *testing.B) {
 			random, buffer := rand.New(rand.NewPCG(1, 0)), s.NewBuffer()
 			key := func(space string, id uint64) string { return string(binary.BigEndian.AppendUint64([]byte(space), id)) }
 			set := func(key string, value []byte) {
-				if buffer.Set(key, value); buffer.Bytes() > saveBytes {
+				buffer.Set(key, value)
+				if buffer.Bytes() > saveBytes {
 					buffer.Commit()
 				}
 			}

@@ -30,7 +30,8 @@ func (b *bucketSizes) add(prefix string, bytes int64) {
 	defer b.mu.Unlock()
 	prefix = strings.Clone(prefix) // it is part of a longer key
 	before := b.written[prefix]
-	if b.written[prefix] += bytes; before < b.least && before+bytes >= b.least {
+	b.written[prefix] += bytes
+	if before < b.least && before+bytes >= b.least {
 		i, _ := slices.BinarySearch(b.large, prefix)
 		b.large = slices.Insert(b.large, i, prefix)
 	}

@@ -66,11 +66,13 @@ func (s *Store) ifEmpty(in statemachine.Interval, prepare, act func()) (acted bo
 	s.watch.during(in, func() {
 		view := s.View()
 		acted = view.firstKey(in) == in.End
-		if view.Close(); acted {
+		view.Close()
+		if acted {
 			prepare()
 		}
 	}, func(written func(statemachine.Interval) bool) {
-		if acted = acted && !written(in); acted {
+		acted = acted && !written(in)
+		if acted {
 			act()
 		}
 	})

@@ -55,7 +55,8 @@ func TestARecordThatArrivesDuringTheSearchIsNotDeleted(t *testing.T) {
 			for n := 0; n < 20 && s.deleteIfEmpty(statemachine.Interval{Start: key, End: key + "~"}); n++ {
 				continue
 			}
-			if writer.Wait(); s.load(key) == nil {
+			writer.Wait()
+			if s.load(key) == nil {
 				t.Fatalf("%s was deleted", key)
 			}
 		}

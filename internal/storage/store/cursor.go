@@ -37,7 +37,8 @@ func (c *cursor) load(key string) []byte {
 	if needs > c.flushed {
 		return s.load(key)
 	}
-	if c.key = append(c.key[:0], key...); !c.iter.SeekPrefixGE(c.key) {
+	c.key = append(c.key[:0], key...)
+	if !c.iter.SeekPrefixGE(c.key) {
 		s.check(c.iter.Error())
 		return nil
 	}

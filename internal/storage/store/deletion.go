@@ -28,11 +28,13 @@ func (s *Store) covered(deleted []deletion) (bytes int64) {
 	slices.SortFunc(deleted, func(a, b deletion) int { return strings.Compare(a.Start, b.Start) })
 	counted := ""
 	for _, d := range deleted {
-		if d.Start = max(d.Start, counted); d.Start >= d.End {
+		d.Start = max(d.Start, counted)
+		if d.Start >= d.End {
 			continue
 		}
 		size := s.share(d.Interval)
-		if bytes += min(size, d.most); size <= d.most { // otherwise a newer deletion inside it may cover the rest
+		bytes += min(size, d.most)
+		if size <= d.most { // otherwise a newer deletion inside it may cover the rest
 			counted = d.End
 		}
 	}

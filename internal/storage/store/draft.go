@@ -65,7 +65,8 @@ func (s *Store) newTableWriter(file vfs.File) *sstable.Writer {
 
 func (d *Draft) closeFile() error {
 	w := d.writer
-	if d.writer = nil; w == nil {
+	d.writer = nil
+	if w == nil {
 		return nil
 	}
 	if err := w.Close(); err != nil {
@@ -110,7 +111,8 @@ func (d *Draft) copyFile(w io.Writer, i int, buffer []byte) error {
 		if _, err := io.ReadFull(io.TeeReader(file, sum), step); err != nil {
 			return fmt.Errorf("%w: %w", ErrSpoiltDraft, err)
 		}
-		if left -= int64(len(step)); left == 0 && sum.Sum64() != d.sums[i] {
+		left -= int64(len(step))
+		if left == 0 && sum.Sum64() != d.sums[i] {
 			return ErrSpoiltDraft
 		}
 		if _, err := w.Write(step); err != nil {

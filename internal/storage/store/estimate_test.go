@@ -22,7 +22,8 @@ func stillStore(t testing.TB, files int) *Store {
 	s.stop()
 	s.background.Wait()
 	for i := range 20 * files {
-		if must.Do(s.db.Set([]byte(recordKey(i)), make([]byte, recordBytes), pebble.NoSync)); i%20 == 19 {
+		must.Do(s.db.Set([]byte(recordKey(i)), make([]byte, recordBytes), pebble.NoSync))
+		if i%20 == 19 {
 			must.Do(s.db.Flush())
 		}
 	}

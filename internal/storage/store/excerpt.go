@@ -48,7 +48,8 @@ func (b *Buffer) changesIn(of statemachine.Selection) (changes []statemachine.Re
 		if covers(b.cleared[w.after:], key) {
 			continue
 		}
-		if changes = append(changes, statemachine.Record{Key: key, Value: w.value}); w.value != nil {
+		changes = append(changes, statemachine.Record{Key: key, Value: w.value})
+		if w.value != nil {
 			rows++
 		}
 		if rows == of.Most {
@@ -62,7 +63,8 @@ func (b *Buffer) excerptOfKeys(keys []string) statemachine.Records {
 	values, known := make([][]byte, len(keys)), make([]bool, len(keys))
 	var frozen *Frozen
 	for i, key := range keys {
-		if values[i], known[i] = b.Cached(key); !known[i] && frozen == nil {
+		values[i], known[i] = b.Cached(key)
+		if !known[i] && frozen == nil {
 			frozen = b.store.Freeze()
 		}
 	}

@@ -72,8 +72,11 @@ func (f *repeatFilter) add(hashes []uint64) {
 	}
 	if f.rebuilding {
 		f.meanwhile = append(f.meanwhile, hashes...)
-	} else if f.room -= len(hashes); f.room < 0 {
-		wait.Signal(f.full)
+	} else {
+		f.room -= len(hashes)
+		if f.room < 0 {
+			wait.Signal(f.full)
+		}
 	}
 }
 

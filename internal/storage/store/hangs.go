@@ -43,7 +43,8 @@ func (c *diskCalls) begin() *cohort {
 			c.latest.CompareAndSwap(nil, new(cohort))
 			continue
 		}
-		if own.running.Add(1); c.latest.Load() == own { // or else a look may have dropped it as empty
+		own.running.Add(1)
+		if c.latest.Load() == own { // or else a look may have dropped it as empty
 			return own
 		}
 		own.end()
@@ -60,7 +61,8 @@ func (c *diskCalls) longest(now time.Duration) time.Duration {
 		c.latest.Store(new(cohort))
 		last.closed, c.earlier = now, append(c.earlier, last)
 	}
-	if c.earlier = slices.DeleteFunc(c.earlier, func(c *cohort) bool { return c.running.Load() == 0 }); len(c.earlier) == 0 {
+	c.earlier = slices.DeleteFunc(c.earlier, func(c *cohort) bool { return c.running.Load() == 0 })
+	if len(c.earlier) == 0 {
 		return 0
 	}
 	return now - c.earlier[0].closed

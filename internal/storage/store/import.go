@@ -117,7 +117,8 @@ func (im *Import) finishBefore(key string) error {
 			if err := im.writer.DeleteRange([]byte(in.Start), []byte(min(in.End, end))); err != nil {
 				return err
 			}
-			if in.Start = end; in.End <= end {
+			in.Start = end
+			if in.End <= end {
 				im.toClear = im.toClear[1:]
 			}
 		}
@@ -149,7 +150,8 @@ func (im *Import) set(key, value []byte) error {
 	}
 	switch string(key[:1]) {
 	case statemachine.RowSpace:
-		if im.lastRow = append(im.lastRow[:0], key...); im.firstRow == nil {
+		im.lastRow = append(im.lastRow[:0], key...)
+		if im.firstRow == nil {
 			im.firstRow = bytes.Clone(key)
 		}
 	case statemachine.HistorySpace:
@@ -168,7 +170,8 @@ func (im *Import) set(key, value []byte) error {
 
 func (im *Import) closeFile() error {
 	w := im.writer
-	if im.writer = nil; w == nil {
+	im.writer = nil
+	if w == nil {
 		return nil
 	}
 	if err := w.Close(); err != nil || !isHeld(string(im.space)) {

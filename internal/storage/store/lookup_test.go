@@ -53,7 +53,8 @@ func TestASlowReadDoesNotCacheWhatWasReplacedMeanwhile(t *testing.T) {
 		c = smallRowCache(t)
 		keep := c.filler()
 		change(c)
-		if keep("c1", []byte("old")); string(c.get("c1")) == "old" {
+		keep("c1", []byte("old"))
+		if string(c.get("c1")) == "old" {
 			t.Errorf("%s: a scan brought back the old row", name)
 		}
 	}
@@ -145,7 +146,8 @@ func TestNoOutcomeIsMissedWhileTheFilterGrowsOrAfterARestart(t *testing.T) {
 	s := open(t, fs)
 	b := s.NewBuffer()
 	for i := range outcomes {
-		if b.Set(fmt.Sprint("i", i), []byte("done")); i%100 == 0 {
+		b.Set(fmt.Sprint("i", i), []byte("done"))
+		if i%100 == 0 {
 			b.Commit()
 		}
 	}

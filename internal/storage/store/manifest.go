@@ -99,7 +99,8 @@ func (w *manifestWitness) vouched() synced {
 func (w *manifestWitness) update(change func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if change(); w.latest.manifest != w.current {
+	change()
+	if w.latest.manifest != w.current {
 		return
 	}
 	w.durable = w.latest

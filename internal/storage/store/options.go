@@ -62,7 +62,8 @@ func options(cfg Config, unit int64, pacer *pacer, buckets *bucketSizes) *pebble
 			CompactionBegin: pacer.compactionGate.begin,
 			TableCreated:    pacer.compactionGate.noteFile,
 			CompactionEnd: func(info pebble.CompactionInfo) {
-				if pacer.compactionGate.end(info); info.Err == nil && len(info.Output.Tables) > 0 {
+				pacer.compactionGate.end(info)
+				if info.Err == nil && len(info.Output.Tables) > 0 {
 					pacer.shortage.unseen.Store(false)
 				}
 				cfg.checkJob(info.Err)

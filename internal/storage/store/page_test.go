@@ -101,7 +101,8 @@ func TestPagesOfADamagedStoreAreRightOutsideWhatTheyDoubt(t *testing.T) {
 			if got[key] == want[key] {
 				continue
 			}
-			if wrong++; !covers(doubtful, key) {
+			wrong++
+			if !covers(doubtful, key) {
 				t.Fatalf("seed %d: %s is %q, and not %q, outside %v", seed, key, got[key], want[key], doubtful)
 			}
 		}

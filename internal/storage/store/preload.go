@@ -30,7 +30,8 @@ func newPreloader() *preloader { return &preloader{missed: make(chan struct{}, 1
 func (p *preloader) add(in statemachine.Interval) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.cold = append(p.cold, in); len(p.cold) > maxVoids {
+	p.cold = append(p.cold, in)
+	if len(p.cold) > maxVoids {
 		p.cold = []statemachine.Interval{spaceOf(statemachine.RowSpace[0])}
 	}
 }

@@ -57,7 +57,8 @@ type claim struct{ memory, fileBytes int64 }
 // SetHistoryLimit replaces [Config.HistoryBytes] as the limit that [Buffer.Admit] keeps to.
 func (s *Store) SetHistoryLimit(bytes int64) {
 	q := &s.quota
-	if q.limit.Store(max(bytes, 1)); q.limited.Load() {
+	q.limit.Store(max(bytes, 1))
+	if q.limited.Load() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		if s.historyRoom() >= q.waiting.fileBytes {
@@ -153,7 +154,8 @@ func (b *Buffer) Admit() bool {
 		need := claim{int64(b.bytes), b.packedHistory()}
 		wanted, most := q.waiting.memory+need.memory, s.mostWaitingBytes()
 		if need.fileBytes > room && wanted > most/softLimitPart {
-			if q.limited.Store(true); wanted > most/hardLimitPart && q.hardLimitAt.Load() == nil {
+			q.limited.Store(true)
+			if wanted > most/hardLimitPart && q.hardLimitAt.Load() == nil {
 				q.hardLimitAt.Store(new(time.Now()))
 			}
 		}
@@ -182,7 +184,8 @@ func (b *Buffer) restate(c claim) {
 
 // withdraw ends the buffer's wait for room, if it is waiting.
 func (b *Buffer) withdraw() {
-	if b.sampledAt = 0; b.claim != (claim{}) {
+	b.sampledAt = 0
+	if b.claim != (claim{}) {
 		b.store.quota.mu.Lock()
 		defer b.store.quota.mu.Unlock()
 		b.restate(claim{})
@@ -195,7 +198,8 @@ func (b *Buffer) packedHistory() int64 {
 		var sample []byte
 		for key, w := range b.writes {
 			if isHeld(key) {
-				if sample = append(append(sample, key...), w.value[:min(len(w.value), sampleBytes)]...); len(sample) >= sampleBytes {
+				sample = append(append(sample, key...), w.value[:min(len(w.value), sampleBytes)]...)
+				if len(sample) >= sampleBytes {
 					break
 				}
 			}

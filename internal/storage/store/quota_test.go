@@ -25,7 +25,8 @@ func TestHistoryStaysWithinItsLimitAndFillsItHoweverWellItCompresses(t *testing.
 		for i := 0; s.WaitingHistoryBytes() < historyLimit/2; i++ {
 			value, b := make([]byte, recordBytes), buffers[i%len(buffers)]
 			must.Get(random.Read(value[:randomBytes]))
-			if b.Set(recordKey(i), value); b.Bytes() > 50_000 && b.Admit() {
+			b.Set(recordKey(i), value)
+			if b.Bytes() > 50_000 && b.Admit() {
 				b.Commit()
 			}
 			if i%200 == 0 {
@@ -145,10 +146,12 @@ func TestSmallWritesKeepHistoryWithinItsLimit(t *testing.T) {
 	for i, choked, onTheirWay := 0, false, 8<<20; onTheirWay > 0; i++ {
 		value := make([]byte, recordBytes)
 		must.Get(random.Read(value)) // zeros would fit, once compressed
-		if b.Set(recordKey(i), value); b.Bytes() > 2*limit && b.Admit() {
+		b.Set(recordKey(i), value)
+		if b.Bytes() > 2*limit && b.Admit() {
 			t.Fatalf("%d bytes of history are admitted to a disk that has room for %d", b.Bytes(), limit)
 		}
-		if choked = choked || s.Backpressure() == HardLimit; choked {
+		choked = choked || s.Backpressure() == HardLimit
+		if choked {
 			onTheirWay -= recordBytes
 		}
 	}

@@ -161,7 +161,8 @@ func (r *reclaimer) round(ctx context.Context) {
 			left = append(left, s.deleted...)
 		}
 	}
-	if r.publish(freeing, left); len(due) == 0 {
+	r.publish(freeing, left)
+	if len(due) == 0 {
 		return
 	}
 	r.store.pacer.compactionGate.favor(due) // before the flush, at whose end Pebble asks how many compactions it may begin
@@ -186,10 +187,13 @@ func (r *reclaimer) round(ctx context.Context) {
 	for _, s := range stretches {
 		if failed || !r.worthwhile(s) || !isHeld(s.Start) && r.historyIsUrgent() {
 			r.waiting = append(r.waiting, s.deleted...)
-		} else if failed = r.compact(ctx, s.Interval) != nil; failed {
-			r.note(s.deleted) // the disk is full, or the store is closing; any other error fails the store
 		} else {
-			r.forgetShreds(s)
+			failed = r.compact(ctx, s.Interval) != nil
+			if failed {
+				r.note(s.deleted) // the disk is full, or the store is closing; any other error fails the store
+			} else {
+				r.forgetShreds(s)
+			}
 		}
 	}
 	r.publish(nil, r.waiting)

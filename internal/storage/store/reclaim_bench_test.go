@@ -35,7 +35,8 @@ func newReleaseRig(b *testing.B, fs vfs.FS) *releaseRig {
 func (r *releaseRig) keep(prefix string) {
 	value := make([]byte, 1667)
 	must.Get(r.random.Read(value))
-	if r.buffer.Set(fmt.Sprint(prefix, r.random.Uint64()), value); r.buffer.Bytes() > 512<<10 {
+	r.buffer.Set(fmt.Sprint(prefix, r.random.Uint64()), value)
+	if r.buffer.Bytes() > 512<<10 {
 		r.buffer.Commit()
 	}
 }

@@ -120,7 +120,8 @@ func TestAWideIntervalIsCompactedInBoundedParts(t *testing.T) {
 	for i := range records {
 		value := make([]byte, recordBytes)
 		_, _ = random.Read(value)
-		if b.Set(recordKey(i), value); i%400 == 399 {
+		b.Set(recordKey(i), value)
+		if i%400 == 399 {
 			b.Commit()
 			s.Flush()
 			must.Do(s.db.Compact(t.Context(), []byte(recordKey(i-399)), []byte(recordKey(i)), false))
@@ -131,7 +132,8 @@ func TestAWideIntervalIsCompactedInBoundedParts(t *testing.T) {
 	next := whole.Start
 	for _, part := range r.parts(whole) {
 		must.Equal(t, "the start of a part", part.Start, next)
-		if next = part.End; s.estimate(part) > 2*r.stretchBytes {
+		next = part.End
+		if s.estimate(part) > 2*r.stretchBytes {
 			t.Errorf("the part from %s has %d bytes", part.Start, s.estimate(part))
 		}
 	}

@@ -54,7 +54,8 @@ func (s *Store) Rewrite(table TableFile) (doubts []statemachine.Interval, _ erro
 		return nil, err
 	}
 	doubts = s.undeleted(table, skipped)
-	if doubts = statemachine.Union(append(doubts, s.severed(skipped)...)); len(doubts) > 0 {
+	doubts = statemachine.Union(append(doubts, s.severed(skipped)...))
+	if len(doubts) > 0 {
 		return doubts, nil
 	}
 	if err := s.pad(draft, old.Size()); err != nil {

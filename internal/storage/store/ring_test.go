@@ -31,7 +31,8 @@ func TestARingGivesTheLastValueOrNone(t *testing.T) {
 					t.Fatalf("%s, step %d: %s is %q just after it was put", name, step, key, got)
 				}
 			case r.get(h, key) != nil:
-				if hits++; !bytes.Equal(r.get(h, key), want[key]) {
+				hits++
+				if !bytes.Equal(r.get(h, key), want[key]) {
 					t.Fatalf("%s, step %d: %s is %q, want %q", name, step, key, r.get(h, key), want[key])
 				}
 			}

@@ -73,7 +73,8 @@ func TestTheRoomThatFreeingTakesIsKnownToBeComingBack(t *testing.T) {
 		case <-stops:
 			// Another file may be written or unlinked meanwhile, so this takes the lesser size.
 			first, returning, second := size(), s.ReturningBytes(), size()
-			if peak = max(peak, first); min(first, second)-returning > before/2+slack {
+			peak = max(peak, first)
+			if min(first, second)-returning > before/2+slack {
 				t.Errorf("the files have %d bytes, of which %d are said to come back; about %d will stay", first, returning, before/2)
 			}
 			resume <- struct{}{}

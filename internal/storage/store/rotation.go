@@ -26,7 +26,8 @@ func (t *rotation) done() <-chan struct{} {
 func (t *rotation) note(bytes int, memTable uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.bytes += uint64(bytes); t.bytes < memTable {
+	t.bytes += uint64(bytes)
+	if t.bytes < memTable {
 		return
 	}
 	if t.next != nil {

@@ -30,7 +30,8 @@ func TestEveryOutdatedRowOfADamagedStoreOrItsArchiveIsShadowed(t *testing.T) {
 				if string(page.Values[i]) == want[key] {
 					continue
 				}
-				if outdated++; !slices.Contains(page.Shadowed, key) {
+				outdated++
+				if !slices.Contains(page.Shadowed, key) {
 					t.Fatalf("seed %d: %s is %q, and not %q", seed, key, page.Values[i], want[key])
 				}
 			}

@@ -142,7 +142,8 @@ func (s *Store) savedMarks() (prefixes []string) {
 		if !shelved {
 			return prefixes
 		}
-		if rest.Start = statemachine.WholeBucket(prefix).End; key == prefix {
+		rest.Start = statemachine.WholeBucket(prefix).End
+		if key == prefix {
 			prefixes = append(prefixes, prefix)
 		}
 	}
@@ -183,7 +184,8 @@ func (s *Store) sweep(buckets []statemachine.Interval, owned iter.Seq[statemachi
 			if slices.ContainsFunc(unowned[i], written) { // the first has the mark
 				continue
 			}
-			if deleted, cleared = append(deleted, unowned[i]...), append(cleared, bucket.Start); slices.Contains(unowned[i], bucket) {
+			deleted, cleared = append(deleted, unowned[i]...), append(cleared, bucket.Start)
+			if slices.Contains(unowned[i], bucket) {
 				s.buckets.forget(bucket.Start)
 			}
 		}

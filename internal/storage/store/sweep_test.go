@@ -57,7 +57,8 @@ func newSweepRig(t *testing.T, fs vfs.FS, afterReadingStates func(*sweepRig)) *s
 	r := &sweepRig{s, rand.NewChaCha8([32]byte{}), sync.OnceFunc(func() { stop(); sweeping.Wait(); must.Do(s.Close()) })}
 	sweeping.Go(func() {
 		s.Sweep(ctx, func(yield func(statemachine.Interval) bool) {
-			if savedParts(s)(yield); afterReadingStates != nil {
+			savedParts(s)(yield)
+			if afterReadingStates != nil {
 				afterReadingStates(r)
 			}
 		})

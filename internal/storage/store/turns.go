@@ -77,10 +77,12 @@ func (f *yieldingFile) Write(p []byte) (total int, _ error) {
 		f.turn.endIfDue()
 		f.turn.awaited = f.pacer.awaitPlace(f.name)
 		n, err := f.File.Write(step)
-		if f.written += int64(n); err == nil && f.written-f.handed >= diskStep && !f.onlySyncs {
+		f.written += int64(n)
+		if err == nil && f.written-f.handed >= diskStep && !f.onlySyncs {
 			err = f.handOver()
 		}
-		if total += n; err != nil {
+		total += n
+		if err != nil {
 			return total, err
 		}
 	}

@@ -60,7 +60,8 @@ func TestThereIsNoPaceWhereItWouldGainNothing(t *testing.T) {
 		"idle cores":                   noisy(steady(100*time.Microsecond, 10*busyFrames)),
 		"full cores, and little to do": noisy(steady(5*time.Millisecond, 2500)),
 		"a host that stalls for 20 ms in each 120": func(time.Duration) (time.Duration, float64) {
-			if samples++; samples%20 == 0 {
+			samples++
+			if samples%20 == 0 {
 				return 20 * time.Millisecond, busyFrames
 			}
 			return 60 * time.Microsecond, busyFrames

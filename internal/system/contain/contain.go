@@ -55,7 +55,8 @@ func callers() string {
 	frames := runtime.CallersFrames(counters[:runtime.Callers(3, counters[:])])
 	for more := true; more && len(places) < most; {
 		var frame runtime.Frame
-		if frame, more = frames.Next(); !strings.HasPrefix(frame.Function, "runtime.") {
+		frame, more = frames.Next()
+		if !strings.HasPrefix(frame.Function, "runtime.") {
 			places = append(places, fmt.Sprintf("%s/%s:%d", filepath.Base(filepath.Dir(frame.File)), filepath.Base(frame.File), frame.Line))
 		}
 	}

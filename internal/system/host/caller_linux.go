@@ -51,7 +51,8 @@ func FarSocket(near, far netip.AddrPort) (Socket, error) {
 		_           [3]uint32
 		User, Inode uint32
 	}
-	if _, _ = binary.Decode(buf, binary.NativeEndian, &answer); err != nil || answer.Type != unix.SOCK_DIAG_BY_FAMILY {
+	_, _ = binary.Decode(buf, binary.NativeEndian, &answer)
+	if err != nil || answer.Type != unix.SOCK_DIAG_BY_FAMILY {
 		return Socket{}, err
 	}
 	return Socket{Inode: answer.Inode}, nil

@@ -21,7 +21,8 @@ func GiveWay(on bool) {
 		if err != nil || attr.Policy != unix.SCHED_NORMAL {
 			continue
 		}
-		if attr.Runtime = 0; on {
+		attr.Runtime = 0
+		if on {
 			attr.Runtime = uint64(patientSlice)
 		}
 		_ = unix.SchedSetAttr(id, attr, 0) // a refusal costs only latency

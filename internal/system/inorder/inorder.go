@@ -37,7 +37,8 @@ func (q *Queue[Room]) Start(room *Room, work, finish func() error) error {
 	go func() {
 		defer close(done)
 		err := call(work)
-		if <-before; q.Err() == nil {
+		<-before
+		if q.Err() == nil {
 			if err == nil {
 				err = call(finish)
 			}

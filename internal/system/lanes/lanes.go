@@ -102,7 +102,8 @@ func (ls *Lanes[K, V]) enter(sh *shard[K, V], at place[K], fetch func(context.Co
 	case l.waiting >= ls.Waiting:
 		return nil, ErrCrowded
 	case k.next == nil:
-		if k.next = (&shared[K, V]{at: at, fetch: fetch, done: make(chan struct{})}); k.fetches < ls.FetchesOfKey {
+		k.next = (&shared[K, V]{at: at, fetch: fetch, done: make(chan struct{})})
+		if k.fetches < ls.FetchesOfKey {
 			l.ready = append(l.ready, k.next)
 		}
 	}
@@ -115,7 +116,8 @@ func (ls *Lanes[K, V]) enter(sh *shard[K, V], at place[K], fetch func(context.Co
 func (sh *shard[K, V]) stopWaiting(s *shared[K, V]) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	if s.readers--; s.readers == 0 && s.cancel != nil {
+	s.readers--
+	if s.readers == 0 && s.cancel != nil {
 		s.cancel()
 	}
 	l := sh.lanes[s.at.lane]

@@ -32,7 +32,8 @@ func (s *Shelf[T]) Get() *T {
 func (s *Shelf[T]) Put(item *T) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.items = append(s.items, item); !s.aging {
+	s.items = append(s.items, item)
+	if !s.aging {
 		s.ageLater()
 	}
 }
@@ -46,7 +47,8 @@ func (s *Shelf[T]) age() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.items = append([]*T(nil), s.items[s.idle:]...)
-	if s.idle, s.aging = len(s.items), false; s.idle > 0 {
+	s.idle, s.aging = len(s.items), false
+	if s.idle > 0 {
 		s.ageLater()
 	}
 }

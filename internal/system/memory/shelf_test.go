@@ -29,7 +29,8 @@ func TestAShelfHoldsNoMoreThanWereInUseAtOnce(t *testing.T) {
 			}
 		})
 	}
-	if users.Wait(); len(shelf.items) > atOnce || made.Load() == 0 {
+	users.Wait()
+	if len(shelf.items) > atOnce || made.Load() == 0 {
 		t.Errorf("it holds %d of the %d that were made", len(shelf.items), made.Load())
 	}
 }
@@ -40,7 +41,8 @@ func TestAShelfLetsGoOfWhatLiesUnused(t *testing.T) {
 	kept := weak.Make(item)
 	shelf.Put(item)
 	for range 10_000 {
-		if runtime.GC(); kept.Value() == nil {
+		runtime.GC()
+		if kept.Value() == nil {
 			runtime.KeepAlive(&shelf)
 			return
 		}

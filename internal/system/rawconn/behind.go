@@ -34,7 +34,8 @@ func (b *Backlog) Write(p []byte) (int, error) {
 	}
 	rest := p
 	if b.size.Load() == 0 {
-		if rest = p[b.try(p):]; len(rest) > 0 {
+		rest = p[b.try(p):]
+		if len(rest) > 0 {
 			go b.drain()
 		}
 	}

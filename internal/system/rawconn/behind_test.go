@@ -28,7 +28,8 @@ func TestWritesBehindNeverWaitAndArriveInOrder(t *testing.T) {
 			must.Get(near.Write(some))
 		}
 	}
-	if writeAll(); backlog.Len() == 0 {
+	writeAll()
+	if backlog.Len() == 0 {
 		t.Fatal("the socket was meant to be full")
 	}
 	got := make([]byte, len(sent))

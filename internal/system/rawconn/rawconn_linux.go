@@ -141,7 +141,8 @@ func TryWrite(conn net.Conn, p []byte) (written int) {
 	defer d.mu.Unlock()
 	d.buf = p[:min(len(p), maxRawBytes)]
 	err := d.poll(d.once)
-	if d.buf = nil; err != nil || d.errno != 0 {
+	d.buf = nil
+	if err != nil || d.errno != 0 {
 		return 0
 	}
 	return d.moved

@@ -57,7 +57,8 @@ func Parse(expression, zone string) (t Timetable, err error) {
 		return t, nil
 	case *cron.SpecSchedule:
 		spec := *parsed // the parser may share what it returns
-		if spec.Location, t.spec = time.UTC, &spec; !spec.Next(time.Unix(0, 0)).IsZero() {
+		spec.Location, t.spec = time.UTC, &spec
+		if !spec.Next(time.Unix(0, 0)).IsZero() {
 			return t, nil
 		}
 	}

@@ -59,7 +59,8 @@ func (t *Transport) connectEitherWay(ctx context.Context, addr string, handshake
 			if o.err == nil {
 				return o.conn, nil
 			}
-			if failures, left = errors.Join(failures, o.err), left-1; slow.Stop() {
+			failures, left = errors.Join(failures, o.err), left-1
+			if slow.Stop() {
 				slow.Reset(0)
 			}
 		case <-slow.C:

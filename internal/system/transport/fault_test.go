@@ -102,7 +102,8 @@ func TestPingsMeasureAndThenStop(t *testing.T) {
 	r.inward.delay.Store(int64(delay))
 	var samples atomic.Int64
 	a.OnRoundTrip(func(addr string, rtt time.Duration) {
-		if samples.Add(1); addr != b.addr || rtt < delay {
+		samples.Add(1)
+		if addr != b.addr || rtt < delay {
 			t.Errorf("a round trip of %v to %s", rtt, addr)
 		}
 	})

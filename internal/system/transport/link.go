@@ -98,9 +98,11 @@ func (l *link) sendLocked(lane Lane, h header, body []byte) (place, error) {
 	if l.queue.size() == 0 {
 		l.used.Store(true)
 	}
-	if l.frames++; l.t.paceOf(h.method) == Shared {
+	l.frames++
+	if l.t.paceOf(h.method) == Shared {
 		if at := l.spacing.admit(h.kind, time.Duration(l.t.writeGap.Load())); !l.departing {
-			if l.departing = true; l.addr == l.t.addr { // which costs no packets
+			l.departing = true
+			if l.addr == l.t.addr { // which costs no packets
 				at = 0
 			}
 			l.t.departures.add(l, at, l.t.now())
@@ -179,12 +181,14 @@ func (l *link) takeTurnLocked() bool {
 		return false
 	}
 	news := l.appendNews(l.appendVersion(l.batch))
-	if l.batch = l.queue.take(news, l.calls.awaits); len(l.batch) > len(news) {
+	l.batch = l.queue.take(news, l.calls.awaits)
+	if len(l.batch) > len(news) {
 		l.spacing.wrote(l.t.now())
 	}
 	l.t.counters.framesSent.Add(l.frames)
 	l.turn, l.frames, l.departing = taken, 0, false
-	if l.missedTurn = l.queue.size() > 0; l.missedTurn {
+	l.missedTurn = l.queue.size() > 0
+	if l.missedTurn {
 		l.used.Store(true)
 	}
 	if l.pings.due {
@@ -201,7 +205,8 @@ func (l *link) writeBatch() {
 			go l.close(err)
 			return
 		}
-		if l.sealed += len(part); !c.socket.tryFlush() || l.sealed < len(l.batch) {
+		l.sealed += len(part)
+		if !c.socket.tryFlush() || l.sealed < len(l.batch) {
 			l.endTurn(leftToWriter)
 			return
 		}
@@ -213,7 +218,8 @@ func (l *link) writeBatch() {
 func (l *link) endTurn(next turn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.turn = next; l.missedTurn || next == leftToWriter {
+	l.turn = next
+	if l.missedTurn || next == leftToWriter {
 		wait.Signal(l.wake)
 	}
 }
@@ -223,7 +229,8 @@ func (l *link) setCombining(combining bool) {
 	if combining == l.combining {
 		return
 	}
-	if l.combining = combining; combining {
+	l.combining = combining
+	if combining {
 		l.t.combiner.Hold()
 	} else {
 		l.t.combiner.Release()

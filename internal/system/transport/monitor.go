@@ -72,7 +72,8 @@ func (v *liveness) tick(o observation) (ping, dead bool) {
 	} else if v.activeFor > 1 || !v.asked { // a link does not go idle while a ping is unanswered
 		v.activeFor = max(0, v.activeFor-1)
 	}
-	if v.restedFor++; o.pinged && !o.inUse { // the answer does what a ping would
+	v.restedFor++
+	if o.pinged && !o.inUse { // the answer does what a ping would
 		v.restedFor = 0
 	}
 	ping = v.activeFor > 0 && (o.inUse || v.asked || v.restedFor >= restTicks)
@@ -107,7 +108,8 @@ func (p *pings) take(now time.Duration) ping {
 func (l *link) tick() {
 	c := l.conn.Load()
 	if c == nil {
-		if l.redialTicks--; l.redialTicks == 0 {
+		l.redialTicks--
+		if l.redialTicks == 0 {
 			l.t.markDown(l.target, errSlowRedial)
 		}
 		return

@@ -192,7 +192,8 @@ func (t *Transport) watchDepartures() {
 			return
 		case <-d.wake:
 		case <-looks.C:
-			if spare--; spare <= 0 {
+			spare--
+			if spare <= 0 {
 				looks.Stop()
 				d.ticking.Store(false)
 			}
@@ -201,7 +202,8 @@ func (t *Transport) watchDepartures() {
 			continue
 		}
 		needed := !d.isEmpty()
-		if t.writeDue(); !d.isEmpty() && !d.ticking.Swap(true) {
+		t.writeDue()
+		if !d.isEmpty() && !d.ticking.Swap(true) {
 			looks.Reset(lookEvery)
 		}
 		if needed {

@@ -95,7 +95,8 @@ func (q *sendQueue) push(lane Lane, h header, body []byte) place {
 	switch {
 	case lane == Heavy:
 		q.heavy = append(q.heavy, heavyFrame{header: h, body: slices.Clone(body), behind: q.entered[Ordinary]})
-		if q.heavyBytes += size; h.kind == kindMessage {
+		q.heavyBytes += size
+		if h.kind == kindMessage {
 			q.heavyMessageBytes += size
 		}
 	case lane == Urgent && q.ordinary.Len() >= shareBytes:
@@ -128,7 +129,8 @@ func (q *sendQueue) takeOrdinary(batch []byte, wanted func(header) bool) []byte 
 	for full := len(batch) + shareBytes; len(batch) < full && q.ordinary.Len() > 0; {
 		h, size := decodeHeader(q.ordinary.Bytes())
 		frame := q.ordinary.Next(headerSize + size)
-		if q.left[Ordinary] += int64(len(frame)); wanted(h) {
+		q.left[Ordinary] += int64(len(frame))
+		if wanted(h) {
 			batch = append(batch, frame...)
 		}
 	}
@@ -148,7 +150,8 @@ func (q *sendQueue) takeHeavy(batch []byte, wanted func(header) bool) []byte {
 				batch, f.begun = appendFrame(batch, header{kindStart, f.method, f.id}, start), true
 			}
 			batch = appendFrame(batch, header{kind: kindPart}, part)
-			if f.taken += len(part); f.taken < len(f.body) {
+			f.taken += len(part)
+			if f.taken < len(f.body) {
 				break
 			}
 		}

@@ -56,11 +56,13 @@ func TestLanesKeepTheirOrderAndUrgentFramesWaitForNothing(t *testing.T) {
 		for len(batch) > 0 {
 			h, size := decodeHeader(batch)
 			body := batch[headerSize:][:size]
-			switch batch = batch[headerSize+size:]; h.kind {
+			batch = batch[headerSize+size:]
+			switch h.kind {
 			case kindStart:
 				must.Do(parts.start(h, body))
 			case kindPart:
-				if copy(must.Get(parts.room(size)), body); len(parts.body) == cap(parts.body) {
+				copy(must.Get(parts.room(size)), body)
+				if len(parts.body) == cap(parts.body) {
 					arrive(parts.header, parts.body)
 				}
 			default:

@@ -155,7 +155,8 @@ func (t *Transport) relayFor(addr string) (via string) {
 		return ""
 	}
 	var candidates []string
-	if via = p.relayRoute.via; via == "" && t.now() >= p.relayRoute.probeAt {
+	via = p.relayRoute.via
+	if via == "" && t.now() >= p.relayRoute.probeAt {
 		p.relayRoute.probeAt = t.now() + probeEvery
 		for _, other := range t.peers {
 			if other.connected() && !other.open && other.addr != t.addr {

@@ -53,7 +53,8 @@ func (t *Transport) keepTunnel(u *tunnel, addr string) {
 		if via == "" {
 			continue
 		}
-		if found++; found >= tunnelPatience && t.runTunnel(u, via, addr) != nil {
+		found++
+		if found >= tunnelPatience && t.runTunnel(u, via, addr) != nil {
 			t.replaceRelayRoute(addr, via, "") // a node that passes calls on may be unable to dial, or to be dialled
 		}
 	}

@@ -212,7 +212,8 @@ func (l *Line) next() (next *waiter, account func(held time.Duration)) {
 	for i := range l.claims {
 		c := &l.claims[i]
 		eldest := first(&c.waiters)
-		if passedOver[i] = eldest != nil && eldest != next; passedOver[i] && c.owed > 0 && !c.paying {
+		passedOver[i] = eldest != nil && eldest != next
+		if passedOver[i] && c.owed > 0 && !c.paying {
 			c.paying = true
 			return eldest, func(held time.Duration) { c.owed, c.paying = c.owed-held, false }
 		}

@@ -24,7 +24,8 @@ func TestShortJobsGoFirstAndEqualOnesInTheirOrder(t *testing.T) {
 					leave()
 				}
 			}()
-			if synctest.Wait(); i == 4 {
+			synctest.Wait()
+			if i == 4 {
 				cancel()
 			}
 		}
@@ -56,7 +57,8 @@ func TestALongJobKeepsItsPartOfTheTimeHoweverLongItsTurnsAre(t *testing.T) {
 						if err != nil {
 							return
 						}
-						if time.Sleep([]time.Duration{time.Millisecond, turn}[i%2]); i%2 == 1 {
+						time.Sleep([]time.Duration{time.Millisecond, turn}[i%2])
+						if i%2 == 1 {
 							turns <- struct{}{}
 						}
 						leave()
@@ -128,7 +130,8 @@ func TestAssuredWorkKeepsItsPartHoweverManyOthersAreStarved(t *testing.T) {
 				})
 			}
 		}
-		if workers.Wait(); had[2] < length/10 || had[0] < length*8/10 {
+		workers.Wait()
+		if had[2] < length/10 || had[0] < length*8/10 {
 			t.Errorf("the ranks had %v", had)
 		}
 	})

@@ -41,7 +41,8 @@ func TestALongPauseEarnsNoLongTurn(t *testing.T) {
 		epoch, yielded := time.Now(), false
 		c.offer(epoch, func() { time.Sleep(time.Hour) })
 		time.Sleep(longestKept)
-		if c.offer(epoch, func() { yielded = true }); !yielded {
+		c.offer(epoch, func() { yielded = true })
+		if !yielded {
 			t.Error("it still keeps its core")
 		}
 	})
@@ -53,7 +54,8 @@ func TestEachKindOfYieldNotesHowLongWorkKeepsItsCore(t *testing.T) {
 		yield func()
 	}{"YieldThread": {&threads, YieldThread}, "Yield": {&all, Yield}} {
 		kind.keptUntil.Store(-1)
-		if kind.yield(); kind.keptUntil.Load() < 0 {
+		kind.yield()
+		if kind.keptUntil.Load() < 0 {
 			t.Errorf("%s yields without a bound", name)
 		}
 	}

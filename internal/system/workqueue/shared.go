@@ -77,7 +77,8 @@ func (q *Shared[T]) pop(back bool) (item T, ok bool) {
 		return item, false
 	}
 	item, q.items[q.head] = q.items[q.head], item
-	if q.head++; 2*q.head >= len(q.items) {
+	q.head++
+	if 2*q.head >= len(q.items) {
 		q.items, q.head = slices.Delete(q.items, 0, q.head), 0
 	}
 	q.working, q.movedAt = q.working+1, now

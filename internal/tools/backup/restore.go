@@ -128,7 +128,8 @@ func (r *restoring) open() (err error) {
 	if r.backup, err = r.readManifest(); err == nil && !r.NoKeys {
 		r.settings, err = r.readKeys(r.backup)
 	}
-	if r.settings.Schedules = r.backup.Schedules; err != nil || r.Tables == nil {
+	r.settings.Schedules = r.backup.Schedules
+	if err != nil || r.Tables == nil {
 		return err
 	}
 	left := map[string]bool{}

@@ -62,7 +62,8 @@ func (r *restoring) send(ctx context.Context, spans []span) error {
 	}
 	dropped := make([][]string, len(r.backup.Tables))
 	for i, t := range r.backup.Tables {
-		if dropped[i] = droppedColumns(t.Definition, r.restore.Loads[i].Definition); dropped[i] != nil {
+		dropped[i] = droppedColumns(t.Definition, r.restore.Loads[i].Definition)
+		if dropped[i] != nil {
 			r.Notify(fmt.Sprintf("table %q no longer has the columns %q, so their values are left out", t.Definition.Name, dropped[i]))
 		}
 	}
@@ -92,7 +93,8 @@ func (s span) unpack(w io.Writer, file io.Reader, dropped []string) error {
 		return err
 	}
 	var length counter
-	if text = io.TeeReader(text, &length); dropped == nil {
+	text = io.TeeReader(text, &length)
+	if dropped == nil {
 		_, err = io.Copy(w, text)
 	} else {
 		err = copyWithout(w, text, dropped)

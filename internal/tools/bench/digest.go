@@ -76,7 +76,8 @@ func (s *lineSplitter) split(p []byte, each func(line []byte)) error {
 		each(line)
 		p = p[end+1:]
 	}
-	if s.partial = append(s.partial, p...); len(s.partial) > 2*ledger.MaxWidth {
+	s.partial = append(s.partial, p...)
+	if len(s.partial) > 2*ledger.MaxWidth {
 		return fmt.Errorf("received a line of over %d bytes", 2*ledger.MaxWidth)
 	}
 	return nil

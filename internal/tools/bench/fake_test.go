@@ -224,7 +224,8 @@ func (f *fake) commit(r *http.Request) (any, error) {
 	f.seen[id] = f.now
 	chosen := false
 	if ops[0].Op == "add" {
-		if f.transfer++; f.transfer == 100 {
+		f.transfer++
+		if f.transfer == 100 {
 			close(f.underWay)
 		}
 		chosen = f.transfer == 5

@@ -36,7 +36,8 @@ func (f *faultLog) watch(ctx context.Context, d *direct, url string, now func() 
 		status, _, err := d.get(probe, url+"/healthz")
 		cancel()
 		wasUp := up
-		if up = err == nil && status == http.StatusOK; up {
+		up = err == nil && status == http.StatusOK
+		if up {
 			answered = sent
 		} else if wasUp && ctx.Err() == nil {
 			f.note(&f.losses, answered)

@@ -164,7 +164,8 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 	g.Go(func() error { return w.runTraffic(night, w.nextID) })
 	g.Go(func() error { return w.runPhases(night, partners, r) })
 	err = g.Wait()
-	if w.strays.Wait(); err != nil {
+	w.strays.Wait()
+	if err != nil {
 		return nil, err
 	}
 	resume() // the replay needs more memory than the load

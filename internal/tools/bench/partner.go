@@ -116,7 +116,8 @@ func (p *partner) run(ctx context.Context, at cutOff) {
 	for _, t := range w.tables {
 		tables.Go(func() {
 			c := p.plan
-			if c.Table, c.Floor = t.index, at.floor; at.name == "" {
+			c.Table, c.Floor = t.index, at.floor
+			if at.name == "" {
 				c.Floor = w.rec.newestAcked()
 			}
 			if err := p.pull(ctx, &c, client.ExportRequest{Table: t.name, Format: c.Format, Snapshot: at.name}); err != nil {
@@ -242,11 +243,13 @@ func (p *partner) download(ctx context.Context, c *Copy, export client.Export) e
 		}
 		err = p.client.Download(ctx, export, sink, options)
 	}
-	if c.Received = new(d.digest()); err != nil || c.Format != parquet {
+	c.Received = new(d.digest())
+	if err != nil || c.Format != parquet {
 		return err
 	}
 	active, err := p.client.AwaitExport(ctx, export, nil)
-	if c.Rows, c.Bytes = active.Rows, active.Bytes; err == nil && c.Bytes != stored.Load() {
+	c.Rows, c.Bytes = active.Rows, active.Bytes
+	if err == nil && c.Bytes != stored.Load() {
 		return fmt.Errorf("its parts have %d bytes, but %d were announced", stored.Load(), c.Bytes)
 	}
 	return err

@@ -60,7 +60,8 @@ func (s *partStore) digest(ctx context.Context, copies []Copy) {
 		if c.Format == parquet && c.Received != nil {
 			for number, sha256 := range c.parts {
 				p := s.parts[sha256]
-				if *c.Received = c.Received.join(p.text); p.err != nil {
+				*c.Received = c.Received.join(p.text)
+				if p.err != nil {
 					c.Problem = cmp.Or(c.Problem, fmt.Sprintf("part %d: %v", number, p.err))
 				}
 			}

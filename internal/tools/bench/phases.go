@@ -62,12 +62,14 @@ func (w *worker) runNight(ctx context.Context, partners []*partner, m *monitor, 
 	all, ctx := errgroup.WithContext(ctx)
 	var busy errgroup.Group // the night before its cleanup
 	busy.Go(func() error { return wait.For(ctx, cfg.nightStart()+cfg.Duration-w.rec.now()) })
-	if seen.disturbed = w.env.Disturb != nil; seen.disturbed {
+	seen.disturbed = w.env.Disturb != nil
+	if seen.disturbed {
 		busy.Go(func() error { return w.disturb(untilEnd) })
 	}
 	busy.Go(func() error {
 		err := w.runPartners(ctx, partners)
-		if seen.exportsEnded = w.rec.now(); err == nil && w.index == 0 {
+		seen.exportsEnded = w.rec.now()
+		if err == nil && w.index == 0 {
 			all.Go(func() (err error) {
 				r.Cleanup, err = m.awaitCleanup(ctx, cfg.nightStart())
 				return err

@@ -31,7 +31,8 @@ func (c plainClient) download(ctx context.Context, export client.Export, w io.Wr
 	var offset int64
 	return c.retry(ctx, export, func(url string) (bool, error) {
 		n, err := c.get(ctx, url, offset, w)
-		if offset += n; offset == export.Bytes {
+		offset += n
+		if offset == export.Bytes {
 			return true, nil
 		}
 		return n > 0, err

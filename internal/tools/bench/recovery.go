@@ -87,7 +87,8 @@ func (w *worker) awaitService(ctx context.Context, rows []rowName) {
 // gateDisturbance judges a night in which the bench disturbed the cluster.
 func (r *Report) gateDisturbance(seen *observed) {
 	if outages := seen.faults.outages; len(outages) > 0 {
-		if r.Outage = seconds(slices.Max(outages)); r.Outage >= seconds(recoveryTimeout) {
+		r.Outage = seconds(slices.Max(outages))
+		if r.Outage >= seconds(recoveryTimeout) {
 			r.Outage = latency.Infinite
 		}
 		r.gate("serving again", r.Outage <= seconds(recoveryPromise),

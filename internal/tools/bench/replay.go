@@ -53,7 +53,8 @@ type findings struct {
 }
 
 func (f *findings) addf(format string, args ...any) {
-	if f.count++; f.example == "" {
+	f.count++
+	if f.example == "" {
 		f.example = fmt.Sprintf(format, args...)
 	}
 }
@@ -232,7 +233,8 @@ func (b *block) checkReads(reads []read, oldest base.Timestamp) (wrong findings)
 		case r.Version != b.versions[i]:
 			wrong.addf("row %d was read at version %d, which no acknowledged transaction wrote", r.ID, r.Version)
 		case r.Found:
-			if b.buf = b.ledger.AppendJSON(b.buf[:0], b.rows[i]); r.Hash != xxhash.Sum64(b.buf) {
+			b.buf = b.ledger.AppendJSON(b.buf[:0], b.rows[i])
+			if r.Hash != xxhash.Sum64(b.buf) {
 				wrong.addf("row %d at version %d was not read as %.120s", r.ID, r.Version, b.buf)
 			}
 		}

@@ -239,12 +239,14 @@ func (r *Report) measureCopies() {
 		if c.Slow || r.Config.Partners.NoDownload {
 			continue
 		}
-		if waits = append(waits, c.wait()); c.Problem != "" {
+		waits = append(waits, c.wait())
+		if c.Problem != "" {
 			continue
 		}
 		bytes, wireBytes, lastDone = bytes+c.Bytes, wireBytes+c.WireBytes, max(lastDone, c.Done)
 	}
-	if r.Instants = len(instants); len(waits) > 0 {
+	r.Instants = len(instants)
+	if len(waits) > 0 {
 		slices.Sort(waits)
 		r.LongestWait, r.MedianWait = waits[len(waits)-1], waits[len(waits)/2]
 		r.BytesPerCopy, r.WireBytesPerCopy = bytes/int64(len(waits)), wireBytes/int64(len(waits))

@@ -148,7 +148,8 @@ func TestCPUIsSummedByRoleAndStealIsFoundByMachine(t *testing.T) {
 	must.Equal(t, "steal", r.steals()[1], latency.Steal{Machine: "node 2", After: 0.25})
 	must.Equal(t, "steal is known without metrics", r.steals()[0].After.Known(), false)
 	var text strings.Builder
-	if must.Do(r.Print(&text)); !strings.Contains(text.String(), " 0.0/0.0/25.0\n") || !strings.Contains(text.String(), "node 2 0/0/25") {
+	must.Do(r.Print(&text))
+	if !strings.Contains(text.String(), " 0.0/0.0/25.0\n") || !strings.Contains(text.String(), "node 2 0/0/25") {
 		t.Errorf("the report lacks the stolen CPU of node 2:\n%s", &text)
 	}
 }
@@ -205,7 +206,8 @@ func TestCPUPerCopyIsWhatTheNightAddedOrUnknown(t *testing.T) {
 		}
 		r.measureServers(latency.Night{Baseline: span(5, 15), Exports: span(15, 30), After: span(35, 45)})
 		var text strings.Builder
-		if must.Do(r.Print(&text)); !strings.Contains(text.String(), c.text) {
+		must.Do(r.Print(&text))
+		if !strings.Contains(text.String(), c.text) {
 			t.Errorf("the report lacks %q:\n%s", c.text, &text)
 		}
 		must.Equal(t, "in JSON", string(must.Get(json.Marshal(r.CPUPerCopy))), c.json)

@@ -37,7 +37,8 @@ func AwaitSettled(ctx context.Context, c *client.Client, cluster client.Config, 
 				work = fmt.Sprintf("node %d is compacting, or lacks observers", n.ID)
 			}
 		}
-		if settled++; work != "" {
+		settled++
+		if work != "" {
 			settled = 0
 		}
 		if settled == settledLooks {

@@ -106,7 +106,8 @@ func TestEachPartnerHasItsOwnDeadline(t *testing.T) {
 			{Partner: 1, Slice: 188, Bytes: 18_750_000, Asked: 100, Done: 101, Table: 1},
 		}}
 		r.Config.Partners.WAN, r.Config.Partners.Slices = true, 188
-		if r.gateWaits(); len(r.Gates) != 2 || !r.Gate("deadlines: near").Passed || r.Gate("deadlines: far").Passed != tc.passes {
+		r.gateWaits()
+		if len(r.Gates) != 2 || !r.Gate("deadlines: near").Passed || r.Gate("deadlines: far").Passed != tc.passes {
 			t.Errorf("%s: %+v", name, r.Gates)
 		}
 	}

@@ -68,7 +68,8 @@ func (w *worker) whileStealing(ctx context.Context, thefts Thefts, phase func() 
 			if err != nil {
 				return errors.Join(fmt.Errorf("stealing CPU from %s: %w", theft.From, err), phase())
 			}
-			if w.robbed[theft.From] = nodes; theft.From == metaLeader || theft.From == hotLeader {
+			w.robbed[theft.From] = nodes
+			if theft.From == metaLeader || theft.From == hotLeader {
 				w.env.Logf("The %s leader is node %d", theft.From, nodes[0].Number)
 			}
 		}

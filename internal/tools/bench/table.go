@@ -267,7 +267,8 @@ func (a *recordRebuilder) row(line []byte) {
 		return
 	}
 	if row.ID%spotCheckEvery == 0 {
-		if a.buf = a.ledger.AppendJSON(a.buf[:0], row); !bytes.Equal(a.buf, line) {
+		a.buf = a.ledger.AppendJSON(a.buf[:0], row)
+		if !bytes.Equal(a.buf, line) {
 			a.refuse("row %d has other values", row.ID)
 		}
 	}

@@ -87,7 +87,8 @@ func (w *workload) request(s stream, due time.Duration) request {
 	}
 	joint := s == jointStream || s == hotStream && w.load.JointWrites > 0 && w.rng.Float64() < w.load.JointWrites
 	for i := range req.writes {
-		if req.writes[i].Table = w.table; joint && i%2 == 1 {
+		req.writes[i].Table = w.table
+		if joint && i%2 == 1 {
 			req.writes[i].Table = (w.table + 1) % uint8(w.tables)
 		}
 	}

@@ -113,7 +113,8 @@ func (f *clientFlags) config() (client.Config, error) {
 		cfg.RetryFor = 0 // the client's default is longer while the cluster is at work
 	}
 	for u := range strings.SplitSeq(cmp.Or(f.url, os.Getenv("TIDEMARK_URL")), ",") {
-		if u = strings.TrimSpace(u); u != "" {
+		u = strings.TrimSpace(u)
+		if u != "" {
 			cfg.URLs = append(cfg.URLs, u)
 		}
 	}

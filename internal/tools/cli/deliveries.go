@@ -42,7 +42,8 @@ func deliveryRow(d client.Delivery) []string {
 	if d.Grant != nil {
 		taken = *d.Grant
 	}
-	if taken.Where = append(taken.Where, d.Where...); len(d.Columns) > 0 {
+	taken.Where = append(taken.Where, d.Where...)
+	if len(d.Columns) > 0 {
 		taken.Columns = d.Columns
 	}
 	rows, bytes, verified := "-", "-", "no"

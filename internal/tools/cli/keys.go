@@ -78,7 +78,8 @@ With --columns or --where, a partner gets only that slice of each of those table
   tidemark keys create prometheus --role monitor`,
 		Args: exactArgs("NAME"),
 		RunE: flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
-			if key.Name = args[0]; key.Role == "" {
+			key.Name = args[0]
+			if key.Role == "" {
 				return usageErrorf("give the key a --role: admin, monitor, reader, writer or partner")
 			}
 			if cmd.Flags().Changed("tables") && len(key.Tables) == 0 {

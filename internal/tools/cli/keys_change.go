@@ -25,7 +25,8 @@ func (e *expiryFlag) addTo(cmd *cobra.Command) {
 
 func (e *expiryFlag) Set(text string) error {
 	at, err := time.Parse(time.RFC3339, text)
-	if *e = (expiryFlag{At: at, Never: text == "never"}); err != nil && !e.Never {
+	*e = (expiryFlag{At: at, Never: text == "never"})
+	if err != nil && !e.Never {
 		return errors.New("want a time with its zone, such as 2030-01-31T00:00:00Z, or never")
 	}
 	return nil

@@ -85,7 +85,8 @@ Files are checked first: if a line is bad, nothing is loaded. From a pipe that a
 	flags.StringVar(&own.zone, "time-zone", "UTC", "the `zone` of times that name none, such as Europe/Berlin")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if opts.NoTitle = flags.Changed("skip-lines"); flags.Changed("expect-rows") {
+		opts.NoTitle = flags.Changed("skip-lines")
+		if flags.Changed("expect-rows") {
 			opts.ExpectRows = &own.expectRows
 		}
 		if err := own.apply(&opts, common); err != nil {
@@ -154,7 +155,8 @@ func (f *loadFlags) apply(opts *load.Options, common *clientFlags) (err error) {
 	if f.create && len(opts.CreateKey) == 0 {
 		return usageErrorf("--create needs the primary key: pass --key COLUMNS")
 	}
-	switch opts.DateOrder = load.DateOrder(f.dateOrder); {
+	opts.DateOrder = load.DateOrder(f.dateOrder)
+	switch {
 	case opts.DateOrder != "" && opts.DateOrder != load.DayFirst && opts.DateOrder != load.MonthFirst:
 		return usageErrorf("--date-order is dmy or mdy, not %q", f.dateOrder)
 	case opts.Format != "" && opts.Format != "ndjson" && opts.Format != "csv":

@@ -134,7 +134,8 @@ func (f *nodeFlags) complete(cfg *node.Config) error {
 
 func readSecret(path string) ([]byte, error) {
 	secret, err := os.ReadFile(path)
-	if secret = bytes.TrimSpace(secret); err == nil && len(secret) < minSecretBytes {
+	secret = bytes.TrimSpace(secret)
+	if err == nil && len(secret) < minSecretBytes {
 		err = usageErrorf("%s must hold at least %d bytes; make one with: head -c 32 /dev/urandom | base64", path, minSecretBytes)
 	}
 	return secret, err

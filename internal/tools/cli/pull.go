@@ -203,18 +203,21 @@ func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
 	if job.Request, err = p.request(cmd, table); err != nil {
 		return job, err
 	}
-	if job.Request.Wait = p.wait; p.wait < 0 || p.wait > 0 && p.snapshot == "" {
+	job.Request.Wait = p.wait
+	if p.wait < 0 || p.wait > 0 && p.snapshot == "" {
 		return job, usageErrorf("--wait needs --snapshot, and a time that is not negative")
 	}
 	if job.Request.Format == "parquet" {
 		if job.Container == pull.Zstd {
 			return job, errCompressedParquet
 		}
-		if job.Container = pull.Parts; !strings.HasSuffix(p.output, "/") {
+		job.Container = pull.Parts
+		if !strings.HasSuffix(p.output, "/") {
 			job.Request.Format, job.Container = "ndjson", pull.Parquet
 		}
 	}
-	if job.Shard = p.shard; p.shard.N > 0 && job.Container != pull.Parts {
+	job.Shard = p.shard
+	if p.shard.N > 0 && job.Container != pull.Parts {
 		return job, usageErrorf("--shard divides Parquet parts, so it needs --format parquet and -o FOLDER/")
 	} else if p.shard.N > 0 && p.snapshot == "" {
 		return job, usageErrorf("--shard needs --snapshot, or each machine would get an instant of its own")

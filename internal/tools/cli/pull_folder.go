@@ -50,7 +50,8 @@ func (p *pullCommand) runToFolder(cmd *cobra.Command, tables []string) error {
 
 	start := time.Now()
 	manifest, err := pull.ToFolder(cmd.Context(), p.output, jobs)
-	if bar.Close(); err != nil {
+	bar.Close()
+	if err != nil {
 		return err
 	}
 	if p.json {

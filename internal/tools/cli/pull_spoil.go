@@ -31,7 +31,8 @@ func spoilStream(ctx context.Context, args []string, stdout io.Writer) {
 		return
 	}
 	var job pull.Job
-	if job.Request.Format, job.Container = formOf(*output, *format, *zstd); job.Request.Format != "" && job.Request.Format != "ndjson" {
+	job.Request.Format, job.Container = formOf(*output, *format, *zstd)
+	if job.Request.Format != "" && job.Request.Format != "ndjson" {
 		job.Request.Format = "csv" // the reader of any format refuses its marker
 	}
 	signal.Ignore(syscall.SIGPIPE) // so that the error is still printed if the reader has gone

@@ -178,7 +178,8 @@ func printTransactions(w io.Writer, lost []client.LostRange) {
 	var torn, unconfirmed []client.NamedTransaction
 	var after []client.Timestamp
 	for _, r := range lost {
-		if torn, unconfirmed = append(torn, r.Torn...), append(unconfirmed, r.Unconfirmed...); r.TornAfter != nil {
+		torn, unconfirmed = append(torn, r.Torn...), append(unconfirmed, r.Unconfirmed...)
+		if r.TornAfter != nil {
 			after = append(after, *r.TornAfter)
 		} else if r.Torn == nil { // an earlier release names none
 			after = append(after, 0)
@@ -186,7 +187,8 @@ func printTransactions(w io.Writer, lost []client.LostRange) {
 	}
 	list := func(heading string, all []client.NamedTransaction) {
 		slices.SortFunc(all, func(a, b client.NamedTransaction) int { return cmp.Compare(a.TS, b.TS) })
-		if all = slices.CompactFunc(all, func(a, b client.NamedTransaction) bool { return a.TS == b.TS }); len(all) > 0 {
+		all = slices.CompactFunc(all, func(a, b client.NamedTransaction) bool { return a.TS == b.TS })
+		if len(all) > 0 {
 			fmt.Fprintln(w, heading)
 		}
 		for _, t := range all[:min(len(all), mostShown)] {

@@ -31,7 +31,8 @@ so use pull for a whole table. --json adds the rows' versions, the instant and t
 	cmd.Flags().StringVar(&order, "order", "asc", "asc or desc")
 	cmd.Flags().StringVar(&req.After, "after", "", "the `cursor` of the page before")
 	cmd.RunE = flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
-		if req.Descending = order == "desc"; order != "asc" && order != "desc" {
+		req.Descending = order == "desc"
+		if order != "asc" && order != "desc" {
 			return usageErrorf("--order must be asc or desc, not %q", order)
 		}
 		if req.Limit < 1 {

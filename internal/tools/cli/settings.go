@@ -93,7 +93,8 @@ type urlValue struct{ url.URL }
 func (v *urlValue) Type() string { return "URL" }
 
 func (v *urlValue) Set(raw string) error {
-	if v.URL = (url.URL{}); raw == "" {
+	v.URL = (url.URL{})
+	if raw == "" {
 		return nil
 	}
 	u, err := base.ParseURL(raw)

@@ -31,7 +31,8 @@ func (c *frameChecker) Write(p []byte) (_ int, err error) {
 	for rest := p; len(rest) > 0; {
 		if c.left() == 0 {
 			var more bool
-			if c.part, err, more = c.next(); err != nil {
+			c.part, err, more = c.next()
+			if err != nil {
 				return 0, err
 			} else if !more {
 				return 0, errors.New("it is longer than the export")
@@ -39,7 +40,8 @@ func (c *frameChecker) Write(p []byte) (_ int, err error) {
 			c.hash.Reset()
 		}
 		n, _ := c.hash.Write(rest[:min(int64(len(rest)), c.left())])
-		if rest, c.written = rest[n:], c.written+int64(n); c.left() == 0 && fmt.Sprintf("%x", c.hash.Sum(nil)) != c.part.SHA256 {
+		rest, c.written = rest[n:], c.written+int64(n)
+		if c.left() == 0 && fmt.Sprintf("%x", c.hash.Sum(nil)) != c.part.SHA256 {
 			return 0, fmt.Errorf("its bytes from %d to %d are not those of the compressed export", c.part.Offset, c.written)
 		}
 	}

@@ -89,11 +89,13 @@ func (h Histogram) MarshalBinary() ([]byte, error) {
 
 // UnmarshalBinary implements [encoding.BinaryUnmarshaler].
 func (h *Histogram) UnmarshalBinary(data []byte) (err error) {
-	if *h = (Histogram{}); len(data) == 0 {
+	*h = (Histogram{})
+	if len(data) == 0 {
 		return nil
 	}
 	var n int
-	if h.failed, n = binary.Varint(data); n <= 0 {
+	h.failed, n = binary.Varint(data)
+	if n <= 0 {
 		return errors.New("the histogram has no count of failures")
 	}
 	h.counts, err = hdrhistogram.Decode(data[n:])

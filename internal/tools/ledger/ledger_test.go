@@ -94,7 +94,8 @@ func TestHidingAColumnChangesNoOther(t *testing.T) {
 		if err := errors.Join(json.Unmarshal(l.AppendJSON(nil, l.Row(7, 1)), &whole), json.Unmarshal(l.Without(hidden).AppendJSON(nil, l.Row(7, 1)), &narrow)); err != nil {
 			t.Fatal(err)
 		}
-		if delete(whole, hidden); !reflect.DeepEqual(whole, narrow) {
+		delete(whole, hidden)
+		if !reflect.DeepEqual(whole, narrow) {
 			t.Errorf("without %s, %v became %v", hidden, whole, narrow)
 		}
 	})
@@ -134,7 +135,8 @@ func TestEveryInitialRowIsAnAccountOrTransient(t *testing.T) {
 		l := mustNew(t, Spec{Rows: rows, Width: 256, Key: IntKey})
 		uses := map[int64]int{}
 		for n := range l.Accounts() {
-			if uses[l.Account(n)]++; !l.Initial(l.Account(n)) {
+			uses[l.Account(n)]++
+			if !l.Initial(l.Account(n)) {
 				t.Fatalf("%d rows: account %d does not exist", rows, n)
 			}
 		}

@@ -75,7 +75,8 @@ func (l *language) prose(mean uint64) value {
 			length *= 8
 		}
 		for end := len(dst) + int(length); ; {
-			if dst = append(l.phrase(dst, r, 3+r.below(16)), "......?!"[r.below(8)]); len(dst) >= end {
+			dst = append(l.phrase(dst, r, 3+r.below(16)), "......?!"[r.below(8)])
+			if len(dst) >= end {
 				return dst
 			}
 			dst = append(dst, "    \n"[r.below(5)])

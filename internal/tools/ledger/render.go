@@ -55,7 +55,8 @@ func (l *Ledger) AppendLine(dst []byte, f base.Format, row Row) []byte {
 	dst = append(appendTenant(append(dst, p.tenant...), l.Tenant(row.ID)), p.quote...)
 	for i := range l.columns {
 		c, before := &l.columns[i], len(dst)
-		if dst = c.append(dst, f, &r); c.hidden { // it is made up all the same, since later columns draw after it
+		dst = c.append(dst, f, &r)
+		if c.hidden { // it is made up all the same, since later columns draw after it
 			dst = dst[:before]
 		}
 	}
@@ -74,7 +75,8 @@ var (
 func (c *column) append(dst []byte, f base.Format, r *random) []byte {
 	null := c.Nullable && r.below(100) >= c.filledPercent
 	if f == base.CSV {
-		if dst = append(dst, ','); null {
+		dst = append(dst, ',')
+		if null {
 			return dst
 		}
 		return quoteField(c.value(dst, r), len(dst))
@@ -136,7 +138,8 @@ func (l *Ledger) AppendKey(dst []byte, id int64) []byte {
 }
 
 func (l *Ledger) appendID(dst []byte, p *punctuation, id int64) []byte {
-	switch dst = append(dst, p.id...); l.Key {
+	dst = append(dst, p.id...)
+	switch l.Key {
 	case StringKey:
 		dst = appendDigits(append(append(dst, p.quote...), accountPrefix...), uint64(id), 12)
 	case UUIDKey:

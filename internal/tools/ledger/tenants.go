@@ -45,7 +45,8 @@ func (l *Ledger) Tenant(id int64) int {
 	if l.tenantBounds != nil {
 		of = 1 << 24
 	}
-	if n %= of; l.Key == CompositeKey { // it must rise with the id
+	n %= of
+	if l.Key == CompositeKey { // it must rise with the id
 		n = min(uint64(id)*of/uint64(l.End()), of-1)
 	}
 	if l.tenantBounds == nil {

@@ -22,7 +22,8 @@ func wantTable(t *testing.T, c *fakeCluster, text string, opts Options, want str
 func wantRefusal(t *testing.T, c *fakeCluster, text string, opts Options, parts ...string) {
 	t.Helper()
 	_, err := loadOne(t.Context(), c, file(t, text), opts)
-	if wantError(t, err, append(parts, "Nothing was loaded.")...); len(c.rows) > 0 {
+	wantError(t, err, append(parts, "Nothing was loaded.")...)
+	if len(c.rows) > 0 {
 		t.Errorf("%.200q: %d rows were loaded", text, len(c.rows))
 	}
 }

@@ -104,7 +104,8 @@ func (r *reading) convertCounting(text chunk, count *census) (block, error) {
 			next.json = arena
 		}
 		c.rows++
-		if b.rows = append(b.rows, next); len(r.summed) > 0 {
+		b.rows = append(b.rows, next)
+		if len(r.summed) > 0 {
 			b.records = append(b.records, record)
 			for _, column := range r.summed {
 				b.amounts = append(b.amounts, c.amounts[column])
@@ -121,7 +122,8 @@ func (r *reading) blame(text chunk, i int, err error) error {
 	c := r.newConverter()
 	return r.layout.eachRecord(text, func(record []byte) error {
 		if _, notRow := c.parse(record); notRow == nil {
-			if i--; i < 0 {
+			i--
+			if i < 0 {
 				return err
 			}
 		}
@@ -215,7 +217,8 @@ func (r *reading) hasDoubtfulTime(text []byte) bool {
 // checkTimes refuses a time in the year 0000, unless the record is just as an export writes it. Release 0.1 stored such times.
 func (c *converter) checkTimes(record []byte) error {
 	err := c.table.CheckWritable(c.row)
-	if c.yearZero = err != nil && (c.isExported(record, base.NDJSON) || c.isExported(record, base.CSV)); c.yearZero {
+	c.yearZero = err != nil && (c.isExported(record, base.NDJSON) || c.isExported(record, base.CSV))
+	if c.yearZero {
 		return nil
 	}
 	return err
@@ -346,7 +349,8 @@ func (c *converter) normalize(kind schema.Type, h conventions, f field) (text []
 
 // appendUUID rewrites a UUID that stands in braces, as Windows writes it, or has no hyphens. The builder judges the result.
 func appendUUID(dst, text []byte) []byte {
-	if text = bytes.TrimSpace(text); bytes.HasPrefix(text, []byte("{")) && bytes.HasSuffix(text, []byte("}")) {
+	text = bytes.TrimSpace(text)
+	if bytes.HasPrefix(text, []byte("{")) && bytes.HasSuffix(text, []byte("}")) {
 		text = text[1 : len(text)-1]
 	}
 	if id, err := hex.DecodeString(string(text)); err == nil && len(id) == uuidBytes {

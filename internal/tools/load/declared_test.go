@@ -106,7 +106,8 @@ func TestADeclaredHeaderIsNotOverruled(t *testing.T) {
 func TestTheCountOfAPipeIsCheckedBeforeAnyRowIsWritten(t *testing.T) {
 	c := newBalances()
 	_, err := loadOne(t.Context(), c, pipe(t, manyRows(2*headBytes)), Options{ExpectRows: new(int64(0))})
-	if wantError(t, err, "--expect-rows is 0", "Nothing was loaded."); len(c.rows) > 0 {
+	wantError(t, err, "--expect-rows is 0", "Nothing was loaded.")
+	if len(c.rows) > 0 {
 		t.Errorf("%d rows were loaded", len(c.rows))
 	}
 }

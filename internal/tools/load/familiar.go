@@ -23,7 +23,8 @@ func (k *familiar) has(f field, utc bool) bool {
 		return known
 	}
 	outline, ok := outlineTime(append(k.scratch[:0], byte(f.form)), f.text)
-	if k.scratch = outline; !ok || !utc {
+	k.scratch = outline
+	if !ok || !utc {
 		return false
 	}
 	k.time, k.scratch = outline, k.time
@@ -49,7 +50,8 @@ func outlineNumber(f field) (_ numberOutline, ok bool) {
 		case !isDigit(b):
 			return 0, false
 		case b != '0':
-			if last = i + 1; first == 0 {
+			last = i + 1
+			if first == 0 {
 				first = last
 			}
 		}

@@ -28,7 +28,8 @@ func TestSkippingFamiliarValuesChangesNoProfile(t *testing.T) {
 				full.familiar = newProfile("").familiar
 				quick.add(f, h, false)
 				full.add(f, h, false)
-				if full.familiar = quick.familiar; !reflect.DeepEqual(quick, full) {
+				full.familiar = quick.familiar
+				if !reflect.DeepEqual(quick, full) {
 					t.Fatalf("after %q, the profile is\n%+v, and should be\n%+v", f.text, quick, full)
 				}
 				full.familiar = known

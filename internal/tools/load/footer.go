@@ -57,7 +57,8 @@ func (f *footerCutter) footerOf(text []byte) (start, lines int) {
 	text = bytes.TrimRight(text, " \r\n")
 	for more := len(text) > 0; more && lines < f.lines; lines++ {
 		start = f.ends.WholeLen(text)
-		if more = start > 0; bytes.HasSuffix(text[:start], []byte("\r\n")) {
+		more = start > 0
+		if bytes.HasSuffix(text[:start], []byte("\r\n")) {
 			text = text[:start-len("\r\n")]
 		} else if more {
 			text = text[:start-1]

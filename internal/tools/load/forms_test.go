@@ -51,7 +51,8 @@ func TestUTF16IsReadExactlyOrRefused(t *testing.T) {
 			_, err := loadOne(t.Context(), c, file(t, damaged), Options{})
 			wantError(t, err, "UTF-16 text is damaged", "Nothing was loaded.")
 		}
-		if must.Get(loadOne(t.Context(), c, file(t, saved), Options{})); c.export(base.CSV) != text {
+		must.Get(loadOne(t.Context(), c, file(t, saved), Options{}))
+		if c.export(base.CSV) != text {
 			t.Errorf("got %.100q", c.export(base.CSV))
 		}
 	}
@@ -168,7 +169,8 @@ func TestDoubtfulInputNamesLineColumnAndCause(t *testing.T) {
 	} {
 		cluster := newLedger()
 		_, err := loadOne(t.Context(), cluster, file(t, c.text), c.opts)
-		if wantError(t, err, c.want, "Nothing was loaded."); len(cluster.rows) > 0 {
+		wantError(t, err, c.want, "Nothing was loaded.")
+		if len(cluster.rows) > 0 {
 			t.Errorf("%s: %d rows were loaded", c.want, len(cluster.rows))
 		}
 	}
@@ -240,7 +242,8 @@ func TestNoTableIsCreatedByADryRunOrABadFile(t *testing.T) {
 		t.Errorf("a dry run reports %+v, %v", report, err)
 	}
 	_, err = loadOne(t.Context(), c, file(t, "id,day\n1,01/02/2027\n"), Options{CreateKey: []string{"id"}})
-	if wantError(t, err, "line 2", "--date-order"); c.table != nil {
+	wantError(t, err, "line 2", "--date-order")
+	if c.table != nil {
 		t.Error("the table was created")
 	}
 	_, err = loadOne(t.Context(), newLedger(), file(t, clean), Options{CreateKey: []string{"memo"}})

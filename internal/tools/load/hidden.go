@@ -86,7 +86,8 @@ func (j *job) writeWhole(ctx context.Context, table string) error {
 		return err
 	}
 	written := j.report.Rows
-	if j.report.Tally = (Tally{}); errors.Is(err, errUnsettled) {
+	j.report.Tally = (Tally{})
+	if errors.Is(err, errUnsettled) {
 		j.report.Uncertain = written
 	}
 	if client.CodeOf(err) == client.AlreadyExists && j.opts.Replace && j.missing {
@@ -177,7 +178,8 @@ func (j *job) fill(ctx context.Context, load client.Load, parts []client.LoadPar
 // abandon deletes the hidden table, if there is one.
 func (j *job) abandon(ctx context.Context) error {
 	h := j.hidden
-	if j.hidden = nil; h == nil {
+	j.hidden = nil
+	if h == nil {
 		return nil
 	}
 	h.letGo()

@@ -34,7 +34,8 @@ func (c *fakeCluster) BeginLoad(_ context.Context, req client.LoadRequest) (_ cl
 	}
 	c.load, c.rows = &fakeLoad{c.table, c.rows, time.Now().Add(fakeLease)}, map[string]schema.Row{}
 	c.mayReplace = req.Replace
-	if c.loads++; req.Definition != nil {
+	c.loads++
+	if req.Definition != nil {
 		c.table, err = schema.Compile(*req.Definition)
 	}
 	return client.Load{ID: "t~1", Table: req.Table, LeaseSeconds: fakeLease.Seconds()}, err

@@ -78,13 +78,15 @@ func (in *input) readHead() error {
 	if err := refuseOtherFormat(in.head); err != nil {
 		return err
 	}
-	if in.ends = lineEndsOf(in.head, in.opts); in.opts.SkipFooter > 0 {
+	in.ends = lineEndsOf(in.head, in.opts)
+	if in.opts.SkipFooter > 0 {
 		text = in.withoutFooter(io.MultiReader(bytes.NewReader(in.head), text))
 		if in.head, err = io.ReadAll(io.LimitReader(text, headBytes)); err != nil {
 			return readError(err)
 		}
 	}
-	if in.whole = len(in.head) < headBytes; in.file == nil {
+	in.whole = len(in.head) < headBytes
+	if in.file == nil {
 		in.pipe = text
 	} else {
 		raw := make([]byte, len(in.head))

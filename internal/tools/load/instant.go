@@ -72,7 +72,8 @@ func hasLargeOffset(text []byte) bool {
 	for _, sign := range []byte("+-") {
 		for at := 0; ; {
 			next := bytes.IndexByte(text[at:], sign)
-			if at += next + 1; next < 0 || len(text)-at < len("17:00") {
+			at += next + 1
+			if next < 0 || len(text)-at < len("17:00") {
 				break
 			}
 			if text[at+2] != ':' || time.Duration(10*(text[at]-'0')+text[at+1]-'0')*time.Hour < maxOffset {
@@ -94,7 +95,8 @@ func unescapeASCII(text []byte) []byte {
 	copied := 0
 	for at := 0; ; {
 		next := bytes.Index(text[at:], []byte(escape))
-		if at += next + len(escape); next < 0 || len(text)-at < 2 {
+		at += next + len(escape)
+		if next < 0 || len(text)-at < 2 {
 			break
 		}
 		var char [1]byte
@@ -141,7 +143,8 @@ func (h conventions) instant(text string) (time.Time, error) {
 	date, clock, zone := cutInstant(text)
 	if date == dayAfterLast && zone != "" { // east of Greenwich, the last instants fall on it
 		t, err := h.instant(lastDay + " " + clock + zone)
-		if t = t.AddDate(0, 0, 1); err == nil && t.Format(time.DateOnly) != lastDay {
+		t = t.AddDate(0, 0, 1)
+		if err == nil && t.Format(time.DateOnly) != lastDay {
 			err = errNotTime
 		}
 		return t, err
@@ -164,7 +167,8 @@ func (h conventions) instant(text string) (time.Time, error) {
 	if zone == "" {
 		return inZone(wall, h.zone)
 	}
-	if zone = strings.TrimPrefix(strings.TrimPrefix(zone, "UTC"), "GMT"); zone == "" {
+	zone = strings.TrimPrefix(strings.TrimPrefix(zone, "UTC"), "GMT")
+	if zone == "" {
 		return wall, nil
 	}
 	t, ok := parseAny(zones, zone)

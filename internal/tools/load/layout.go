@@ -180,7 +180,8 @@ func splitHeader(line []byte, d schema.Dialect, known *names) (schema.Dialect, [
 	unpadded := func(f schema.Field) bool {
 		return f.Quoted || known.has(f.Text) || len(f.Text) > 0 && f.Text[0] != ' '
 	}
-	if d.Padded = len(fields) > 1 && bytes.HasPrefix(fields[1].Text, []byte(" ")) && !slices.ContainsFunc(fields[1:], unpadded); d.Padded {
+	d.Padded = len(fields) > 1 && bytes.HasPrefix(fields[1].Text, []byte(" ")) && !slices.ContainsFunc(fields[1:], unpadded)
+	if d.Padded {
 		fields, err = d.Split(nil, line)
 	}
 	if err != nil {

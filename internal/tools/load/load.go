@@ -266,7 +266,8 @@ func (j *job) piped() bool { return j.parts[0].input.file == nil }
 
 // prepare decides how to read the files, and checks them unless they are a pipe that is to be added to the table. def is the table, if that exists.
 func (j *job) prepare(ctx context.Context, table string, def client.Table) (err error) {
-	if j.report.Notes, j.sample = nil, (sample{}); j.report.Proposed {
+	j.report.Notes, j.sample = nil, (sample{})
+	if j.report.Proposed {
 		if def, j.report.Notes, err = propose(ctx, j.parts, table, j.opts); err != nil {
 			return err
 		}
@@ -283,7 +284,8 @@ func (j *job) prepare(ctx context.Context, table string, def client.Table) (err 
 		j.parts[0].unchecked = true
 		return nil
 	}
-	if j.skimmed = j.makesWhole() && !j.opts.DryRun && j.skim(ctx); j.skimmed {
+	j.skimmed = j.makesWhole() && !j.opts.DryRun && j.skim(ctx)
+	if j.skimmed {
 		return nil
 	}
 	return j.check(ctx)
@@ -306,7 +308,8 @@ func (j *job) firstPass(ctx context.Context) blocks {
 }
 
 func (j *job) check(ctx context.Context) error {
-	if j.ordered.close(); j.makesWhole() && !j.opts.DryRun {
+	j.ordered.close()
+	if j.makesWhole() && !j.opts.DryRun {
 		j.ordered = new(ordered)
 	}
 	j.skimmed, j.report.Checked = false, 0
@@ -365,7 +368,8 @@ func (j *job) write(ctx context.Context, table string) error {
 	}
 	var stopped error
 	for b, err := range rows {
-		if stopped = cmp.Or(w.put(b.rows), err); stopped != nil {
+		stopped = cmp.Or(w.put(b.rows), err)
+		if stopped != nil {
 			break
 		}
 	}

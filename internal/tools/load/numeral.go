@@ -185,7 +185,8 @@ func (n numeral) appendDigits(dst []byte) []byte {
 	if n.negative {
 		dst = append(dst, '-')
 	}
-	if dst = append(dst, n.whole...); n.whole == "" {
+	dst = append(dst, n.whole...)
+	if n.whole == "" {
 		dst = append(dst, '0')
 	}
 	if n.fraction != "" {

@@ -132,11 +132,13 @@ func TestABadLineStopsAPipeThereAndAFileAtOnce(t *testing.T) {
 	text = strings.Replace(text, "\n5000,", "\nx,", 1)
 	c := newNumbered()
 	_, err := loadOne(t.Context(), c, file(t, text), Options{})
-	if wantError(t, err, "line 10002:", "Nothing was loaded."); len(c.rows) > 0 {
+	wantError(t, err, "line 10002:", "Nothing was loaded.")
+	if len(c.rows) > 0 {
 		t.Errorf("the file loaded %d rows", len(c.rows))
 	}
 	_, err = loadOne(t.Context(), c, pipe(t, text), Options{})
-	if wantError(t, err, "Every row before line 10002 was loaded (5000 in all)"); c.export(base.CSV) != before {
+	wantError(t, err, "Every row before line 10002 was loaded (5000 in all)")
+	if c.export(base.CSV) != before {
 		t.Errorf("the pipe loaded %d rows", len(c.rows))
 	}
 }
@@ -148,7 +150,8 @@ func TestATruncatedArchiveInAPipeLoadsNothing(t *testing.T) {
 	}
 	packed, c := gzipped("id,n\n"+text.String()), newCluster("*id int64", "n int64")
 	report, err := loadOne(t.Context(), c, pipe(t, packed[:len(packed)*9/10]), Options{})
-	if wantError(t, err, "cut short", "Nothing was loaded."); report.Rows != 0 || len(c.rows) != 0 {
+	wantError(t, err, "cut short", "Nothing was loaded.")
+	if report.Rows != 0 || len(c.rows) != 0 {
 		t.Errorf("%d rows were loaded", len(c.rows))
 	}
 }
@@ -157,7 +160,8 @@ func TestAFailedCommitIsCountedAndEndsTheLoad(t *testing.T) {
 	text, want := numbered(9000, func(n int) int { return n % 1000 })
 	c, commits, lost := newNumbered(), 0, 0
 	c.beforeCommit = func(ops []client.Op) error {
-		if commits++; commits == 3 {
+		commits++
+		if commits == 3 {
 			lost = len(ops)
 			return &client.UnknownOutcomeError{Last: errors.New("link down")}
 		}
@@ -168,7 +172,8 @@ func TestAFailedCommitIsCountedAndEndsTheLoad(t *testing.T) {
 	if commits != 3 || report.Rows == 0 {
 		t.Errorf("%d transactions were tried, and %d rows loaded", commits, report.Rows)
 	}
-	if must.Get(loadOne(t.Context(), c, file(t, text), Options{})); c.export(base.CSV) != want {
+	must.Get(loadOne(t.Context(), c, file(t, text), Options{}))
+	if c.export(base.CSV) != want {
 		t.Error("a second run gave the wrong table")
 	}
 }

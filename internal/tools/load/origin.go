@@ -86,7 +86,8 @@ func (j *job) isListed(ctx context.Context, in *input) (bool, error) {
 		return false, fmt.Errorf("asking whether the file is an export: %w", err)
 	}
 	// An empty file is the export of any empty table, and says nothing.
-	if listed = slices.DeleteFunc(listed, func(e client.Export) bool { return e.Rows == 0 }); len(listed) == 0 {
+	listed = slices.DeleteFunc(listed, func(e client.Export) bool { return e.Rows == 0 })
+	if len(listed) == 0 {
 		return false, nil
 	}
 	size, err := in.measure(ctx)

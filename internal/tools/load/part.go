@@ -115,7 +115,8 @@ func (j *job) each(ctx context.Context, pass func(*part, context.Context) blocks
 	return func(yield func(block, error) bool) {
 		for _, p := range j.parts {
 			for b, err := range pass(p, ctx) {
-				if b.from = p; !yield(b, p.blame(err)) || err != nil {
+				b.from = p
+				if !yield(b, p.blame(err)) || err != nil {
 					return
 				}
 			}

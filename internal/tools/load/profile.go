@@ -274,7 +274,8 @@ func (ps *profiles) columnAt(i int, name []byte) *profile {
 }
 
 func (ps *profiles) column(name []byte) *profile {
-	if name = bytes.TrimSpace(name); bytes.ContainsAny(name, "\r\n") { // a heading may be wrapped, and a name cannot
+	name = bytes.TrimSpace(name)
+	if bytes.ContainsAny(name, "\r\n") { // a heading may be wrapped, and a name cannot
 		name = bytes.Join(bytes.Fields(name), []byte(" "))
 	}
 	p, ok := ps.byName[string(name)]

@@ -80,12 +80,14 @@ func (ps *profiles) addFile(ctx context.Context, in *input, written *style, opts
 		if err != nil {
 			return err
 		}
-		if file.merge(some); len(file.columns) > schema.MaxColumns {
+		file.merge(some)
+		if len(file.columns) > schema.MaxColumns {
 			return fmt.Errorf("the input has more than %d columns", schema.MaxColumns)
 		}
 		opts.OnProgress(Progress{Checking: true, Rows: ps.records + file.records})
 	}
-	if ps.mergeFile(file); file.records > 0 {
+	ps.mergeFile(file)
+	if file.records > 0 {
 		*written = style{csv: written.csv && l.csv != nil, semicolons: written.semicolons && l.semicolons(), quotesAll: written.quotesAll && quotesAll}
 	}
 	return nil
@@ -164,7 +166,8 @@ func (p *profile) column(inKey bool, written style, opts Options) (schema.Column
 		return c, err
 	}
 	if n != nil {
-		if c.Type = n.narrowest(p.forms, inKey); c.Type == schema.Decimal {
+		c.Type = n.narrowest(p.forms, inKey)
+		if c.Type == schema.Decimal {
 			c.Scale = new(n.scale)
 		}
 	}

@@ -120,7 +120,8 @@ func TestCreateStopsAndNamesTheCause(t *testing.T) {
 	} {
 		c := new(fakeCluster)
 		_, err := loadOne(t.Context(), c, pipe(t, text), byID)
-		if wantError(t, err, want, "Nothing was loaded."); c.table != nil {
+		wantError(t, err, want, "Nothing was loaded.")
+		if c.table != nil {
 			t.Errorf("%q created a table", text)
 		}
 	}

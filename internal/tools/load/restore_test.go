@@ -59,7 +59,8 @@ func TestALongDamagedFrameInAPipeLoadsNothing(t *testing.T) {
 	for _, stored := range []string{backupOf("t", manyRows(3*headBytes)), gzipped(manyRows(3 * headBytes))} {
 		c, last := newBalances(), len(stored)-1
 		_, err := loadOne(t.Context(), c, pipe(t, stored[:last]+string([]byte{^stored[last]})), Options{})
-		if wantError(t, err, "Nothing was loaded."); len(c.rows) > 0 {
+		wantError(t, err, "Nothing was loaded.")
+		if len(c.rows) > 0 {
 			t.Errorf("%d rows were loaded before the checksum was seen", len(c.rows))
 		}
 	}

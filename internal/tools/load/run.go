@@ -104,7 +104,8 @@ func (r *run) seek(key []byte) (*cursor, error) {
 
 func (c *cursor) next() error {
 	head, err := c.in.Peek(runHeadBytes)
-	if c.key, c.json = nil, nil; c.left == 0 {
+	c.key, c.json = nil, nil
+	if c.left == 0 {
 		return nil
 	} else if err != nil {
 		return err
@@ -148,7 +149,8 @@ func merge(runs []*run, from, to []byte, use func(key, json []byte) error) error
 		if err != nil {
 			return blameSorting(err)
 		}
-		if c.age = age; c.key != nil {
+		c.age = age
+		if c.key != nil {
 			heap.Push(&open, c)
 		}
 	}

@@ -18,7 +18,8 @@ func (j *job) skim(ctx context.Context) bool {
 			return false
 		}
 		for s, err := range inParallel(ctx, p.input.chunks(p.reading.layout), p.skim) {
-			if o.order.add(s.key); s.rows > 1 {
+			o.order.add(s.key)
+			if s.rows > 1 {
 				o.order.add(s.lastKey)
 			}
 			if err != nil || o.order.broken { // as it is by a missing key
@@ -66,7 +67,8 @@ func objectsIn(text []byte) (count int64, first, last []byte) {
 		if last[0] != '{' || last[len(last)-1] != '\n' {
 			return 0, nil, nil
 		}
-		if count++; count == 1 {
+		count++
+		if count == 1 {
 			first = last
 		}
 	}

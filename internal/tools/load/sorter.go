@@ -33,7 +33,8 @@ type sorter struct {
 func (s *sorter) add(ctx context.Context, b block) error {
 	s.rows, s.held = append(s.rows, b.rows...), s.held+cap(b.text.text)
 	for _, r := range b.rows {
-		if s.held += int(unsafe.Sizeof(r)) + len(r.key); !b.asItIs {
+		s.held += int(unsafe.Sizeof(r)) + len(r.key)
+		if !b.asItIs {
 			s.held += len(r.json)
 		}
 	}
@@ -116,7 +117,8 @@ func (s *sorter) mergeRuns(ctx context.Context) error {
 		for _, r := range s.runs[first:] {
 			r.close()
 		}
-		if s.runs = append(s.runs[:first], merged); err != nil {
+		s.runs = append(s.runs[:first], merged)
+		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 	}

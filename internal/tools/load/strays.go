@@ -95,7 +95,8 @@ type sightings struct {
 }
 
 func (s *sightings) add(text []byte, line func() int64) {
-	if s.count++; s.count == 1 {
+	s.count++
+	if s.count == 1 {
 		s.line, s.text = line(), schema.Excerpt(text)
 	}
 }
@@ -120,7 +121,8 @@ func (t *valueKinds) add(f field, line func() int64) {
 		return
 	}
 	// A code such as A17 is neither, and after one the counts show nothing.
-	if t.filled++; t.figures+t.words.count < t.filled-1 {
+	t.filled++
+	if t.figures+t.words.count < t.filled-1 {
 		return
 	}
 	var has characters
@@ -191,7 +193,8 @@ func (r *reading) newCensus() *census {
 }
 
 func (c *census) add(fields []field, line func() int64) {
-	if c.records++; c.records == 1 {
+	c.records++
+	if c.records == 1 {
 		c.firstLine = line()
 	}
 	if isRemark(fields) {

@@ -81,10 +81,12 @@ func (d strictUTF16) Transform(dst, src []byte, atEOF bool) (written, read int, 
 	for len(src)-read >= 2 {
 		r, size := rune(d.order.Uint16(src[read:])), 2
 		if utf16.IsSurrogate(r) {
-			if size = 4; len(src)-read < size {
+			size = 4
+			if len(src)-read < size {
 				break
 			}
-			if r = utf16.DecodeRune(r, rune(d.order.Uint16(src[read+2:]))); r == utf8.RuneError {
+			r = utf16.DecodeRune(r, rune(d.order.Uint16(src[read+2:])))
+			if r == utf8.RuneError {
 				return written, read, errBadUTF16
 			}
 		}

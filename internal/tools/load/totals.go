@@ -92,7 +92,8 @@ func (s *runningSums) add(e entry) {
 	for i, amount := range e.amounts {
 		s.columns[i].add(amount)
 	}
-	if s.last = e; s.first.record == nil {
+	s.last = e
+	if s.first.record == nil {
 		s.first = e
 	}
 }

@@ -55,7 +55,8 @@ type repeats struct {
 
 // add reports whether key is known to have come before.
 func (r *repeats) add(key []byte) (repeated bool) {
-	if r.count++; r.order.add(key) {
+	r.count++
+	if r.order.add(key) {
 		return true
 	}
 	if len(r.seen)+len(r.rising) == maxRememberedKeys {

@@ -14,13 +14,15 @@ func TestCreateRefusesAKeyThatRepeats(t *testing.T) {
 	c := new(fakeCluster)
 	for _, source := range sources {
 		_, err := loadOne(t.Context(), c, source(t, keyed), opts)
-		if wantError(t, err, "line 8", `{"tenant":"","id":1}`, "--keep-last", "Nothing was loaded"); c.table != nil {
+		wantError(t, err, "line 8", `{"tenant":"","id":1}`, "--keep-last", "Nothing was loaded")
+		if c.table != nil {
 			t.Error("the table was created")
 		}
 	}
 	c = newCluster("*tenant string", "*id int64", "memo string")
 	_, err := loadOne(t.Context(), c, pipe(t, keyed), opts)
-	if wantError(t, err, "Every row before line 8 was loaded (3 in all)"); len(c.rows) != 3 {
+	wantError(t, err, "Every row before line 8 was loaded (3 in all)")
+	if len(c.rows) != 3 {
 		t.Errorf("the table has %d rows", len(c.rows))
 	}
 	opts.KeepLast = true

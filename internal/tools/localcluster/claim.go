@@ -43,7 +43,8 @@ func (c *Cluster) startMissing(ctx context.Context) error {
 					return fmt.Errorf("node %d: %w", n.Number, portErr)
 				}
 			case !n.serves(ctx):
-				if lastLocked[n] = time.Now(); time.Since(began) > readyTimeout {
+				lastLocked[n] = time.Now()
+				if time.Since(began) > readyTimeout {
 					return fmt.Errorf("node %d: another process holds %s, and does not serve at %s", n.Number, n.Dir, n.URL)
 				}
 			default:

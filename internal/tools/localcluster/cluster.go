@@ -159,7 +159,8 @@ func (c *Cluster) newNode(i int) (*Node, error) {
 	if n.Export {
 		n.Command = append(n.Command, "--role", "export")
 	}
-	if n.Zone = c.layout.zoneOf(n.Number); n.Zone != "" {
+	n.Zone = c.layout.zoneOf(n.Number)
+	if n.Zone != "" {
 		n.Command = append(n.Command, "--zone", n.Zone)
 	}
 	if c.cfg.TLS {

@@ -91,7 +91,8 @@ func (n *Node) Start() error {
 	cmd := exec.Command(n.Command[0], n.Command[1:]...)
 	cmd.Env = append(os.Environ(), n.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
-	if cmd.SysProcAttr = dieWithParent(); n.Sheltered {
+	cmd.SysProcAttr = dieWithParent()
+	if n.Sheltered {
 		cmd.SysProcAttr = Sheltered()
 	}
 

@@ -51,7 +51,8 @@ func imitate(path, model string, old fs.FileInfo) error {
 	}
 	var unlisted error
 	if list, needed := accessListOf(model, mode).handedOver(want, lostOwner, lostGroup); needed {
-		if unlisted = list.setOn(path); unlisted == nil {
+		unlisted = list.setOn(path)
+		if unlisted == nil {
 			return nil
 		}
 	}

@@ -173,7 +173,8 @@ func (r *run) storeChanges(ctx context.Context, text *changesText, compare func(
 		return f, err
 	}
 	defer func() { err = errors.Join(err, part.Close()) }()
-	if text.w = io.MultiWriter(part, &f.Content); r.Container == Plain {
+	text.w = io.MultiWriter(part, &f.Content)
+	if r.Container == Plain {
 		err = compare()
 	} else {
 		err = r.packChanges(ctx, text, compare)
@@ -252,7 +253,8 @@ func (t *changesText) compare(ctx context.Context, earlier, later string) error 
 	defer was.Close()
 	defer now.Close()
 	err = eachChange(table, changes, format, copyText{earlier, was}, copyText{later, now}, func(change schema.Row) error {
-		if chunk, t.export.Rows = changes.AppendLine(chunk, t.format, change), t.export.Rows+1; len(chunk) < copyBufferBytes {
+		chunk, t.export.Rows = changes.AppendLine(chunk, t.format, change), t.export.Rows+1
+		if len(chunk) < copyBufferBytes {
 			return nil
 		}
 		return flush()

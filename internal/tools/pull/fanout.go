@@ -42,7 +42,8 @@ func (f *fanOut) Write(p []byte) (written int, err error) {
 func (f *fanOut) ReadFrom(r io.Reader) (total int64, err error) {
 	for {
 		n, readErr := r.Read(f.room())
-		if total, err = total+int64(n), f.add(n); err != nil || readErr == io.EOF {
+		total, err = total+int64(n), f.add(n)
+		if err != nil || readErr == io.EOF {
 			return total, err
 		} else if readErr != nil {
 			return total, readErr
@@ -54,7 +55,8 @@ func (f *fanOut) room() []byte { return f.chunks[f.open][len(f.chunks[f.open]):c
 
 // add counts some more bytes of the open chunk, and passes it on if it is full.
 func (f *fanOut) add(n int) error {
-	if f.chunks[f.open] = f.chunks[f.open][:len(f.chunks[f.open])+n]; len(f.room()) > 0 {
+	f.chunks[f.open] = f.chunks[f.open][:len(f.chunks[f.open])+n]
+	if len(f.room()) > 0 {
 		return nil
 	}
 	return f.pass()

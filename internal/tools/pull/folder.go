@@ -314,7 +314,8 @@ func (f *folderRun) complete(ctx context.Context, exports []client.Export) (Mani
 // eachTable does some work for every table, for several at once, and returns the first error.
 func (f *folderRun) eachTable(work func(i int, r *run) error) error {
 	var group errgroup.Group
-	if group.SetLimit(tablesAtOnce); f.manifest.BytesPerSecond > 0 || f.manifest.Parallel > 0 { // those limits are on the whole pull
+	group.SetLimit(tablesAtOnce)
+	if f.manifest.BytesPerSecond > 0 || f.manifest.Parallel > 0 { // those limits are on the whole pull
 		group.SetLimit(1)
 	}
 	for i, r := range f.tables {

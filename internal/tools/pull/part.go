@@ -143,7 +143,8 @@ func (p *part) fill(ctx context.Context) error {
 	defer fail(nil)
 	var syncErr error
 	stop := every(ctx, checkpointEvery, func(context.Context) {
-		if syncErr = p.checkpoint(); syncErr != nil {
+		syncErr = p.checkpoint()
+		if syncErr != nil {
 			fail(syncErr)
 		}
 	})
@@ -224,7 +225,8 @@ func (p *part) finish(ctx context.Context) (f finished, sums Sums, err error) {
 	if err == nil {
 		err = f.mustBeAt(ctx, p.run.paths.part)
 	}
-	if sums = p.hashes.sums(); err == nil && !p.hashed {
+	sums = p.hashes.sums()
+	if err == nil && !p.hashed {
 		sums, err = sumsOf(ctx, p.run.paths.part)
 	}
 	return f, sums, err

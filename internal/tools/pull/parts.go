@@ -98,7 +98,8 @@ func (r *partsRun) download(ctx context.Context, export client.Export, turn *syn
 		r.received.Store(true)
 		r.kept = true
 		r.safe.Store(p.Offset + p.Bytes)
-		if r.count(&r.got, p.Bytes); !hasTurn && r.got.Load() > smallExportBytes {
+		r.count(&r.got, p.Bytes)
+		if !hasTurn && r.got.Load() > smallExportBytes {
 			turn.Lock()
 			hasTurn = true
 		}
@@ -107,7 +108,8 @@ func (r *partsRun) download(ctx context.Context, export client.Export, turn *syn
 }
 
 func (r *partsRun) count(counter *atomic.Int64, bytes int64) {
-	if counter.Add(bytes); r.total.Load() > 0 {
+	counter.Add(bytes)
+	if r.total.Load() > 0 {
 		r.Progress(r.found.Load()+r.got.Load(), r.total.Load())
 	}
 }

@@ -368,7 +368,8 @@ func TestExpiryDuringARunFailsItAndTheNextStartsAgain(t *testing.T) {
 			before(p)
 			job, pieces := p.job, 0
 			job.Parallel, job.Progress = 1, func(int64, int64) {
-				if pieces++; pieces == 3 {
+				pieces++
+				if pieces == 3 {
 					p.cluster.Expire(base.EndBudget)
 				}
 			}
@@ -437,7 +438,8 @@ func TestAPartThatIsChangedDuringTheRunIsNotPublished(t *testing.T) {
 			p := newPullTest(t)
 			pieces := 0
 			p.job.Progress = func(int64, int64) {
-				if pieces++; pieces == testPieces/2 {
+				pieces++
+				if pieces == testPieces/2 {
 					p.must(change(p.paths.part))
 				}
 			}
@@ -458,7 +460,8 @@ type faultyFile struct {
 }
 
 func (f *faultyFile) Write(p []byte) (int, error) {
-	if f.writes++; f.fails == "write" && f.writes == testPieces/2 {
+	f.writes++
+	if f.fails == "write" && f.writes == testPieces/2 {
 		n, _ := f.File.Write(p[:len(p)/2])
 		return n, errDisk
 	}
@@ -506,7 +509,8 @@ func TestOnlySavedProgressIsConfirmed(t *testing.T) {
 	p := newPullTest(t)
 	p.job.Progress = func(done, total int64) {
 		for deadline := time.Now().Add(20 * time.Second); done > total/2 && p.cluster.Exports()[0].ConfirmedBytes == 0; {
-			if time.Sleep(10 * time.Millisecond); time.Now().After(deadline) {
+			time.Sleep(10 * time.Millisecond)
+			if time.Now().After(deadline) {
 				t.Fatal("nothing was confirmed")
 			}
 		}
@@ -551,7 +555,8 @@ func TestWithoutAWorkingLockTheNewestRunTakesOver(t *testing.T) {
 				first.Container, p.job.Container = tc.first, tc.second
 				var published []byte
 				first.Progress = func(int64, int64) {
-					if calls++; calls == pause {
+					calls++
+					if calls == pause {
 						p.must(os.Remove(p.paths.lock))
 						p.finish(tc.exports, tc.note)
 						published = p.read(p.paths.target)

@@ -24,10 +24,12 @@ type queued struct {
 func (q *queued) attend(ctx context.Context, r *run, tables []string) {
 	stop := r.attend(ctx, q.first, &q.stored)
 	defer func() { stop() }()
-	if q.err = r.adopt(ctx, q.first); q.err == nil {
+	q.err = r.adopt(ctx, q.first)
+	if q.err == nil {
 		stop()
 		q.active = *r.state.Export
-		if stop = r.attend(ctx, q.active, &q.stored); r.Container == Parts {
+		stop = r.attend(ctx, q.active, &q.stored)
+		if r.Container == Parts {
 			q.err = q.fetchManifest(ctx, r.Client, tables)
 		}
 	}

@@ -182,7 +182,8 @@ func (t turnout) writersOf(s partsSwap) roll {
 	if n <= 1 || writers == nil {
 		return nil
 	}
-	if writers = writers.withOwnersOf(len(s.Stale), n); writers.hasAll(n) {
+	writers = writers.withOwnersOf(len(s.Stale), n)
+	if writers.hasAll(n) {
 		return nil
 	}
 	return writers

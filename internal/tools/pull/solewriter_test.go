@@ -57,7 +57,8 @@ func TestARunThatIsTakenOverCannotSpoilAFileOfTheNodesFrames(t *testing.T) {
 		first, calls := p.job, 0
 		var published []byte
 		first.Progress = func(int64, int64) {
-			if calls++; calls == testPieces/2 {
+			calls++
+			if calls == testPieces/2 {
 				p.must(os.Remove(p.paths.lock))
 				p.finish(1, "")
 				published = p.read(p.paths.target)

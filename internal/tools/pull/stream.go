@@ -95,7 +95,8 @@ func (s *stream) deliver(ctx context.Context, w io.Writer, export client.Export,
 			return Result{}, context.Cause(ctx) // the guard stays, and writes the marker once the process has ended
 		}
 	}
-	if s.guard.dismiss(); outcome != nil {
+	s.guard.dismiss()
+	if outcome != nil {
 		return Result{}, outcome
 	}
 	return s.resultOf(s.latest(export), 0, s.hashes.sums()), nil

@@ -114,7 +114,8 @@ func TestAStreamEndsInsideARowUntilItIsWhole(t *testing.T) {
 		var got bytes.Buffer
 		rows := &withholder{w: &got, format: must.Get(base.ParseFormat(name)), limit: atomicBytes}
 		for _, piece := range pieces {
-			if must.Get(rows.Write([]byte(piece))); readers[name](got.Bytes()) == nil {
+			must.Get(rows.Write([]byte(piece)))
+			if readers[name](got.Bytes()) == nil {
 				t.Errorf("%q passes as whole", &got)
 			}
 		}
@@ -171,7 +172,8 @@ func TestRowsOfAnyLengthPassInShortPortions(t *testing.T) {
 	}
 	var got string
 	rows := &withholder{format: base.CSV, limit: limit, w: base.WriterFunc(func(b []byte) (int, error) {
-		if got += string(b); len(b) > limit {
+		got += string(b)
+		if len(b) > limit {
 			t.Errorf("a write has %d bytes", len(b))
 		}
 		return len(b), nil
@@ -233,7 +235,8 @@ func TestAFailedStreamEndsWithTheMarker(t *testing.T) {
 		"interrupted": func(p *pullTest, interrupt func()) { p.atHalf(interrupt) },
 		"interrupted before the export's answer": func(p *pullTest, interrupt func()) {
 			p.cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-				if serve(w, r); r.URL.Path == "/v1/exports" {
+				serve(w, r)
+				if r.URL.Path == "/v1/exports" {
 					interrupt() // the answer is still in the server's buffer
 				}
 			})

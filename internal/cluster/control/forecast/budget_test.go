@@ -59,7 +59,8 @@ func TestDownloadsDoNotAllRunIntoTheBudgetTogether(t *testing.T) {
 		must.Equal(t, "those that finish if only leases count", h.finishing(forty), 0)
 		h.known = true
 		got := h.finishing(forty)
-		if t.Logf("%+v: %d finish", c, got); got < c.least {
+		t.Logf("%+v: %d finish", c, got)
+		if got < c.least {
 			t.Error("that is too few")
 		}
 	}

@@ -47,7 +47,8 @@ func nightWithin(partners []partner, share Share, pace func(now float64) float64
 			r := &running[i]
 			taken := weights[r.ID] * min(room(*r), spare/sum)
 			spare, sum, r.Lease = spare-taken, sum-weights[r.ID], r.Lease-1
-			if r.Sent += taken / partners[r.ID].cost; r.Sent >= r.Total {
+			r.Sent += taken / partners[r.ID].cost
+			if r.Sent >= r.Total {
 				finished = append(finished, r.ID)
 			}
 		}
@@ -72,7 +73,8 @@ func TestAdmittedDownloadsDoNotAllExpireWhenThePaceFalls(t *testing.T) {
 		for _, pace := range []float64{0.6, 0.5, 0.4, 0.3} {
 			must.Equal(t, "those that finish with equal shares", len(night(partners, equalShare, steady(pace))), 0)
 			got, most := len(night(partners, yieldingShare, steady(pace))), int(pace*1200/bytes)
-			if t.Logf("at a pace of %v, %d of %d finish, and no more than %d could", pace, got, len(partners), most); 2*got < most {
+			t.Logf("at a pace of %v, %d of %d finish, and no more than %d could", pace, got, len(partners), most)
+			if 2*got < most {
 				t.Error("that is too few")
 			}
 		}
@@ -84,7 +86,8 @@ func TestAFewOfManyDownloadsFinishAtATenthOfThePace(t *testing.T) {
 	sixteenth := func(_, _ int) float64 { return 1. / 16 }
 	for pace, least := range map[float64]int{0.2: 6, 0.1: 3, 0.05: 1} {
 		before, got := len(night(partners, sixteenth, steady(pace))), len(night(partners, yieldingShare, steady(pace)))
-		if t.Logf("at a pace of %v, %d of %d finish, and %d if each that yields has a sixteenth", pace, got, len(partners), before); got < least {
+		t.Logf("at a pace of %v, %d of %d finish, and %d if each that yields has a sixteenth", pace, got, len(partners), before)
+		if got < least {
 			t.Error("that is too few")
 		}
 	}
@@ -113,7 +116,8 @@ func TestAtASteadyPaceNoDownloadExpiresThatEqualSharesWouldFinish(t *testing.T) 
 		}
 		saved += len(after) - len(before)
 	}
-	if t.Logf("%d more finish", saved); saved == 0 {
+	t.Logf("%d more finish", saved)
+	if saved == 0 {
 		t.Error("so nothing was put at risk")
 	}
 }

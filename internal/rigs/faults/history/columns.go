@@ -23,7 +23,8 @@ func ChangeTo(revision int) []byte {
 	if step.drop != "" {
 		body = fmt.Appendf(body, "%q", step.drop)
 	}
-	if body = append(body, `],"add_columns":[`...); step.add != "" {
+	body = append(body, `],"add_columns":[`...)
+	if step.add != "" {
 		body = fmt.Appendf(body, `{"name":%q,"type":"int64"}`, step.add)
 	}
 	return append(body, "]}"...)
@@ -34,7 +35,8 @@ func ColumnsAt(revision int) (names []string, added map[string]int) {
 	names, added = []string{"x", "id", "count"}, map[string]int{}
 	for i := range revision {
 		step := columnCycle[i%len(columnCycle)]
-		if names = slices.DeleteFunc(names, func(name string) bool { return name == step.drop }); step.add != "" {
+		names = slices.DeleteFunc(names, func(name string) bool { return name == step.drop })
+		if step.add != "" {
 			names, added[step.add] = append(names, step.add), i+1
 		}
 	}
@@ -90,7 +92,8 @@ func (c *checker) checkColumns(events []*ColumnEvent) {
 	cc := columnChecker{checker: c, events: events, replay: map[int64]changingRow{}}
 	for _, e := range events {
 		if e.Revision != 0 {
-			if cc.changes = append(cc.changes, e.Span); !e.OK() {
+			cc.changes = append(cc.changes, e.Span)
+			if !e.OK() {
 				cc.changes[e.Revision-1].End = forever
 			}
 		}

@@ -61,7 +61,8 @@ func (c *checker) checkExports() {
 		} else if !c.excuses(exactUntil, x.Span) {
 			c.broke(ExactInstant, "%v%s", x, difference)
 		}
-		if x.overBudget = forever; x.Budget > 0 {
+		x.overBudget = forever
+		if x.Budget > 0 {
 			x.overBudget = min(x.passesBudget(keys, lines), exactUntil)
 		}
 		c.checkEnd(x)
@@ -94,7 +95,8 @@ func (x *export) passesBudget(keys []Key, lines []*timeline) time.Duration {
 	slices.SortFunc(held, func(a, b version) int { return cmp.Compare(a.replaced, b.replaced) })
 	var total int64
 	for _, v := range held {
-		if total += int64(v.bytes); total > x.Budget {
+		total += int64(v.bytes)
+		if total > x.Budget {
 			return v.replaced
 		}
 	}

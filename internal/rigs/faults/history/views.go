@@ -84,13 +84,15 @@ func (c *checker) checkOrderOfViews() {
 	slices.SortStableFunc(all, func(a, b stamped) int { return cmp.Compare(a.ts, b.ts) })
 	var sentLast time.Duration
 	for _, s := range all {
-		if sentLast = max(sentLast, s.Start); s.view != nil && s.End < sentLast {
+		sentLast = max(sentLast, s.Start)
+		if s.view != nil && s.End < sentLast {
 			c.broke(RealTimeOrder, "%v at %d is ordered after a request that was sent at %v", s.view.Call, s.ts, sentLast)
 		}
 	}
 	answeredFirst := forever
 	for _, s := range slices.Backward(all) {
-		if answeredFirst = min(answeredFirst, s.End); s.view != nil && answeredFirst < s.Start {
+		answeredFirst = min(answeredFirst, s.End)
+		if s.view != nil && answeredFirst < s.Start {
 			c.broke(RealTimeOrder, "%v at %d is ordered before a request that was answered at %v", s.view.Call, s.ts, answeredFirst)
 		}
 	}

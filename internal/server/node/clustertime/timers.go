@@ -48,7 +48,8 @@ func (t *leaseTimers) hear(now time.Duration, granted meta.Remainders) {
 func (t *leaseTimers) report(now time.Duration) meta.Remainders {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.asked = t.advance(now); t.agreed {
+	t.asked = t.advance(now)
+	if t.agreed {
 		t.agreed = false
 		return nil
 	}
@@ -60,7 +61,8 @@ func (t *leaseTimers) brief(now time.Duration, c *meta.Catalog, told base.Time) 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.timers.KeepDisputed(t.asked, t.advance(now), c, told)
-	if t.briefed, t.agreed = t.ran, t.timers.Len() == 0; t.agreed {
+	t.briefed, t.agreed = t.ran, t.timers.Len() == 0
+	if t.agreed {
 		t.settled = t.ran
 	}
 	t.timers.HearCatalog(t.ran, c, told)

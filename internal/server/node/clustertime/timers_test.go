@@ -44,7 +44,8 @@ func TestTimersAreSavedOnlyWhenTheyHaveNews(t *testing.T) {
 	run := func(from, to time.Duration, c *meta.Catalog) {
 		saves = nil
 		for now := from; now < to; now += tickEvery {
-			if timers.report(now); c != nil {
+			timers.report(now)
+			if c != nil {
 				timers.brief(now, c, base.Time(now))
 			}
 			must.Equal(t, "the error", timers.save(now, func(left meta.Remainders) error { saves = append(saves, left); return nil }), nil)

@@ -39,12 +39,14 @@ func (h *Handler) Repair(host *replica.Host) {
 			replicas, pause = now, firstRepairPause
 		}
 		patience, complete := h.outlook()
-		if damagedFor, completeFor = damagedFor+firstRepairPause, completeFor+firstRepairPause; !complete {
+		damagedFor, completeFor = damagedFor+firstRepairPause, completeFor+firstRepairPause
+		if !complete {
 			completeFor = 0
 		} else if completeFor == patience+firstRepairPause {
 			pause = firstRepairPause
 		}
-		if waited += firstRepairPause; waited < pause || damagedFor <= patience {
+		waited += firstRepairPause
+		if waited < pause || damagedFor <= patience {
 			continue
 		}
 		var err error
@@ -65,13 +67,15 @@ func (h *Handler) Repair(host *replica.Host) {
 			hidden, err = append(hidden, broken...), cmp.Or(err, stillNeeded(broken))
 		}
 		host.NoteUnmended(hidden)
-		if _, complete = h.outlook(); err == nil && complete && completeFor > patience {
+		_, complete = h.outlook()
+		if err == nil && complete && completeFor > patience {
 			if err = h.cfg.Folder.ClearBadBlock(); err == nil {
 				h.cfg.Logger.Info("the store has no bad block any more, so the node starts again")
 				h.RestartForBadBlock()
 			}
 		}
-		if pause, waited, replicas = min(2*pause, longestRepairPause), 0, host.Replicas(); err != nil && h.life.Err() == nil {
+		pause, waited, replicas = min(2*pause, longestRepairPause), 0, host.Replicas()
+		if err != nil && h.life.Err() == nil {
 			h.cfg.Logger.Error("the store cannot drop its bad blocks yet", "error", err)
 		}
 	}
@@ -84,7 +88,8 @@ func (h *Handler) outlook() (patience time.Duration, complete bool) {
 		return rebuildPatience, false
 	}
 	absent := func(m meta.Node) bool { return m.ID != h.cfg.Directory.Self() && !m.Lost && !h.cfg.Book.Alive(m.ID) }
-	if complete = !slices.ContainsFunc(meta.StorageNode.Among(view.Nodes), absent); complete && view.Replicas < meta.MaxReplicas {
+	complete = !slices.ContainsFunc(meta.StorageNode.Among(view.Nodes), absent)
+	if complete && view.Replicas < meta.MaxReplicas {
 		return 0, true
 	}
 	return rebuildPatience, complete

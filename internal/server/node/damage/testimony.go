@@ -43,7 +43,8 @@ func (h *Handler) AwaitHearing(ctx context.Context) {
 	store := h.cfg.Folder.Remains(h.cfg.Folder.Data())
 	for !h.cfg.Folder.IsOutgrown() && !h.cfg.Peers.HearOut(ctx, store).Over {
 		h.cfg.Directory.Refuse(why)
-		if h.cfg.Logger.Warn("waiting for peers", "reason", why); wait.For(ctx, peers.RefusalPause) != nil {
+		h.cfg.Logger.Warn("waiting for peers", "reason", why)
+		if wait.For(ctx, peers.RefusalPause) != nil {
 			return
 		}
 	}

@@ -229,7 +229,8 @@ func canBeSpared(self base.NodeID, members []meta.Node, reachable func(addr stri
 		if n.ID == self || n.Role != meta.StorageNode || n.Lost {
 			continue
 		}
-		if others++; !reachable(n.Addr) {
+		others++
+		if !reachable(n.Addr) {
 			return false
 		}
 	}
@@ -242,7 +243,8 @@ func (s *Sender) awaitDisk() {
 	if !s.isOutForItsDisk() {
 		return
 	}
-	if time.Sleep(heartbeatEvery); !s.isOutForItsDisk() { // it was the process that stood still
+	time.Sleep(heartbeatEvery)
+	if !s.isOutForItsDisk() { // it was the process that stood still
 		return
 	}
 	s.cfg.Logger.Error("the disk does not answer: this node counts as down until it does")

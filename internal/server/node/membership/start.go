@@ -104,8 +104,11 @@ func (g *Guard) settleIn(moves uint32) error {
 	id := g.cfg.Folder.Identity()
 	if id.Home() != g.cfg.Addr {
 		moves++
-	} else if moves = id.Moves; id.Addr == g.cfg.Addr && !id.Moving {
-		return nil
+	} else {
+		moves = id.Moves
+		if id.Addr == g.cfg.Addr && !id.Moving {
+			return nil
+		}
 	}
 	return g.cfg.Folder.Update(func(id *folder.Identity) { id.Addr, id.Moving, id.Moves = g.cfg.Addr, false, moves })
 }

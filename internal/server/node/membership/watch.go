@@ -80,7 +80,8 @@ func (g *Guard) Watch() {
 		now.Uncalled = g.isUncalled(now, answers)
 		g.cfg.Peers.NoteStrangers(identity.Strangers(now, answers))
 		v := identity.Watch(now, g.cfg.Transport.Run(self.Node), answers)
-		if leads = nil; v.Action == identity.Wait {
+		leads = nil
+		if v.Action == identity.Wait {
 			leads = slices.Collect(maps.Keys(answers))
 		} else {
 			g.cfg.Peers.LiftRefusal()

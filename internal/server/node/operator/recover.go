@@ -125,7 +125,8 @@ func (s *Service) hearMembers(ctx context.Context) (members map[base.NodeID]meta
 				return err
 			})
 		}
-		if next, err = nil, asking.Wait(); err == nil {
+		next, err = nil, asking.Wait()
+		if err == nil {
 			for _, a := range answers {
 				all, next = append(all, *a.Testimony), append(next, a.Testimony.Members...)
 			}

@@ -75,7 +75,8 @@ func recordsOf(replayed *replay.Result) records {
 	all := records{}
 	for in := record.WholeSpace(statemachine.MetaSpace); in.Start < in.End; {
 		page := replayed.Page(in)
-		if in.Start = page.Next; len(page.Doubtful) > 0 {
+		in.Start = page.Next
+		if len(page.Doubtful) > 0 {
 			return nil
 		}
 		for i, key := range page.Keys {

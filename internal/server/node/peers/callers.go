@@ -80,7 +80,8 @@ func (m *movers) note(asker question) {
 	if m.addrs == nil {
 		m.addrs = map[base.NodeID]string{}
 	}
-	if delete(m.addrs, asker.Node); asker.Moving {
+	delete(m.addrs, asker.Node)
+	if asker.Moving {
 		m.addrs[asker.Node] = asker.Addr
 	}
 }

@@ -32,7 +32,8 @@ func (s *Service) Report() identity.Report {
 		r.Behind = r.Seq < id.Reached
 	}
 	if s.cfg.Folder.Version() >= identity.WaiversSince {
-		if r.MadeUp = id.MadeUp; len(id.Accepted) > 0 {
+		r.MadeUp = id.MadeUp
+		if len(id.Accepted) > 0 {
 			r.MadeUp = id.Accepted[0][0]
 		}
 	}
@@ -104,7 +105,8 @@ func (s *Service) ServeReport(body []byte, reply func([]byte, error)) {
 			s.movers.note(asker)
 		}
 		r.Misled = s.misled.Load() == asker.Process
-		if r.Run = s.cfg.Transport.Run(asker.Node); !r.Running {
+		r.Run = s.cfg.Transport.Run(asker.Node)
+		if !r.Running {
 			r.Run = SavedRun(s.cfg.Folder.Identity(), log, asker.Node)
 		}
 		if asker.Process != r.Process && (!r.Running || s.VotesAlone() && s.cfg.Transport.Occupant(asker.Addr) != asker.Node) {

@@ -82,7 +82,8 @@ func (s *Service) hearNews(q question) {
 	if roster := s.Roster(); q.News.Lineage != id.LineageName || roster.Excludes(q.Node, q.News.Token) || len(refuted) > 0 && !roster.Has(q.News.Token) {
 		told = refuted.Among(s.Waivers()) // it may be of another history, whose own waivers must not stop this one
 	}
-	if s.TakeWaivers(told); told.Awaits(id.Node) {
+	s.TakeWaivers(told)
+	if told.Awaits(id.Node) {
 		s.callers.put(q.Addr)
 	}
 }

@@ -126,7 +126,8 @@ func (s *Service) targetsOf(req txn.Request) []admission.Target {
 		if r.Descriptor.Span.Contains(op.Key) {
 			continue
 		}
-		if r, _ = s.cfg.Ranges.Find(op.Key); s.lacksMajority(r.Descriptor) {
+		r, _ = s.cfg.Ranges.Find(op.Key)
+		if s.lacksMajority(r.Descriptor) {
 			return append(targets[:0], admission.Target{Range: r.Descriptor.ID})
 		}
 		targets = append(targets, admission.Target{Leader: r.Leader, Range: r.Descriptor.ID})

@@ -39,7 +39,8 @@ func (s *Service) awaitTable(ctx context.Context, id base.TableID) error {
 		if t == nil || !t.Withheld {
 			return nil
 		}
-		if waited += pause; waited > withheldTime || wait.For(ctx, pause) != nil {
+		waited += pause
+		if waited > withheldTime || wait.For(ctx, pause) != nil {
 			return meta.ErrWithheld(t.Schema.Definition().Name)
 		}
 	}

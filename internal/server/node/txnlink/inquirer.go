@@ -57,7 +57,8 @@ func (q *Inquirer) inquire(r *replica.Replica) {
 func (q *Inquirer) blockersIn(r *replica.Replica) (blockers []ranges.TxnID) {
 	stopped := true
 	r.Inspect(func(machine statemachine.Machine) {
-		if stopped = false; r.Leads() {
+		stopped = false
+		if r.Leads() {
 			blockers = machine.(*ranges.Range).Blockers()
 		}
 		if blockers == nil {

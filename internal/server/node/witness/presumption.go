@@ -30,7 +30,8 @@ func (p *presumption) notePartners(host *replica.Host) {
 // askExportNodes gives them one round's time, since no write may wait longer for one. A call fails at once for a while after a failed dial.
 func (p *presumption) askExportNodes() {
 	for began := time.Now(); len(p.openGaps()) > 0 && time.Since(began) < peers.AskTime; {
-		if p.askWitnesses(p.addresses(p.silent(meta.ExportNode))); len(p.silent(meta.ExportNode)) == 0 || wait.For(p.life, peers.RetryPause) != nil {
+		p.askWitnesses(p.addresses(p.silent(meta.ExportNode)))
+		if len(p.silent(meta.ExportNode)) == 0 || wait.For(p.life, peers.RetryPause) != nil {
 			return
 		}
 	}
@@ -54,7 +55,8 @@ func (p *presumption) waive(tables bool) {
 	if len(w.Gaps) == 0 || p.cfg.Folder.Version() < identity.WaiversSince {
 		return
 	}
-	if w.With = p.fellows(); len(w.With) == 0 || p.WentBack() {
+	w.With = p.fellows()
+	if len(w.With) == 0 || p.WentBack() {
 		return
 	}
 	members, unheard := p.cfg.Peers.Roster().Members, p.silent(meta.ExportNode)
@@ -76,7 +78,8 @@ func (p *presumption) waive(tables bool) {
 	}
 	w.Number = p.nextNumber()
 	p.last = w
-	if p.cfg.Peers.TakeWaivers(identity.Waivers{w}); len(w.Unheard) > 0 {
+	p.cfg.Peers.TakeWaivers(identity.Waivers{w})
+	if len(w.Unheard) > 0 {
 		heard := slices.DeleteFunc(slices.Clone(members), func(m meta.Node) bool { return m.ID == id.Node || !p.hasHeard(m.ID) })
 		p.cfg.Peers.Tell(p.life, p.addresses(heard), identity.Waivers{w})
 	}

@@ -26,7 +26,8 @@ const (
 // If the disk turns out to have gone back, the word only accepts the loss. The replicas stay unconfirmed, so that each range goes on
 // from its latest replica. It takes a second word to go on without a node that is down.
 func (q *Inquiry) Vouch() {
-	if q.answeredFor.Store(true); !q.acceptLoss() {
+	q.answeredFor.Store(true)
+	if !q.acceptLoss() {
 		q.word.Store(int32(operators))
 		wait.Signal(q.vouched)
 	}

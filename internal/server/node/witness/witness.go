@@ -147,7 +147,8 @@ func (q *Inquiry) Run(host *replica.Host, outages *route.Outages) {
 	for pause := peers.RetryPause; q.cfg.Folder.Role() == meta.StorageNode; {
 		silent, group := q.silent(meta.StorageNode), host.Replica(base.MetaRange)
 		tables := q.tables.Load() || !slices.ContainsFunc(silent, func(o meta.Node) bool { return !slices.Contains(q.cfg.Book.Down(), o.ID) })
-		if presumed.notePartners(host); tables || q.meta.Load() || group != nil && quorum.Reached(group.Descriptor(), state) {
+		presumed.notePartners(host)
+		if tables || q.meta.Load() || group != nil && quorum.Reached(group.Descriptor(), state) {
 			if !q.meta.Load() {
 				presumed.askExportNodes()
 			}
@@ -195,7 +196,8 @@ func (q *Inquiry) clearSurvivors(host *replica.Host) {
 		rest := slices.DeleteFunc(meta.StorageNode.Among(view.Nodes), func(o meta.Node) bool { return o.Lost || clean[o.ID] })
 		answers := q.cfg.Peers.AskBy(q.life, route.MethodWitness, q.cfg.Peers.Addresses(rest))
 		t := identity.Testify(q.cfg.Peers.Facts(), answers)
-		if q.Hear(answers); max(t.Forgot, q.cfg.Folder.Identity().Forgot) > madeUp {
+		q.Hear(answers)
+		if max(t.Forgot, q.cfg.Folder.Identity().Forgot) > madeUp {
 			return
 		}
 		if len(rest) == 0 {

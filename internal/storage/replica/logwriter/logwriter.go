@@ -224,7 +224,8 @@ func (w *Writer[G]) Run() {
 		case <-w.jobs.Ready():
 		}
 		began := time.Now()
-		if jobs = w.jobs.Take(jobs); w.Crawls() {
+		jobs = w.jobs.Take(jobs)
+		if w.Crawls() {
 			putAloneLast(jobs)
 		}
 		for rest := jobs; len(rest) > 0; {
@@ -273,7 +274,8 @@ func (w *Writer[G]) runSome(jobs []Job[G]) int {
 	// A job with nothing to write answers for the writes before it, and a host that stops may have skipped one.
 	durable := w.ctx.Err() == nil && (len(w.writes) == 0 || w.Append(w.writes) && (!unwitnessed || w.persist(w.cfg.Log.Attest)))
 	took := w.cfg.Now() - began
-	if w.unlogged.Add(-bytes); durable {
+	w.unlogged.Add(-bytes)
+	if durable {
 		w.respond(jobs[:n])
 	}
 	if len(w.writes) > 0 && w.cfg.Synced != nil {

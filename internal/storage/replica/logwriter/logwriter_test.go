@@ -76,7 +76,8 @@ func TestALogIsFullForJustAsLongAsItWaitsForRoom(t *testing.T) {
 		w.cfg.Logger, w.cfg.YieldRoom = slog.New(slog.DiscardHandler), func() {}
 		var full []bool
 		w.persist(func() error {
-			if full = append(full, w.Full()); len(full) < 3 {
+			full = append(full, w.Full())
+			if len(full) < 3 {
 				return syscall.ENOSPC
 			}
 			return nil

@@ -141,7 +141,8 @@ func (s *Store) dropBefore(index uint64) {
 
 func (s *Store) dropFirst() {
 	s.receivedBytes -= wire.EntryOverhead + len(s.received[0].Data)
-	if s.received[0].Data, s.received = nil, s.received[1:]; len(s.received) == 0 {
+	s.received[0].Data, s.received = nil, s.received[1:]
+	if len(s.received) == 0 {
 		s.received = nil // an empty slice would keep its array
 	}
 }

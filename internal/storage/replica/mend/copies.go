@@ -66,12 +66,14 @@ func (m *mending) viewsOf(key base.Key) (views []*view, unheard error) {
 	views, failures := make([]*view, len(m.Nodes)), make([]error, len(m.Nodes))
 	var opening sync.WaitGroup
 	for i, node := range m.Nodes {
-		if views[i] = m.views[node]; views[i] != nil && views[i].Descriptor.Span.Contains(key) {
+		views[i] = m.views[node]
+		if views[i] != nil && views[i].Descriptor.Span.Contains(key) {
 			continue
 		}
 		opening.Go(func() {
 			s, reader, err := peerview.Open(m.host, node, m.Range, key, m.ID)
-			if views[i] = (&view{Snapshot: s, node: node, reader: reader}); err != nil {
+			views[i] = (&view{Snapshot: s, node: node, reader: reader})
+			if err != nil {
 				views[i], failures[i] = nil, fmt.Errorf("node %d: %w", node, err)
 			}
 		})
@@ -99,7 +101,8 @@ type lineage struct {
 func (m *mending) lineageOf(views []*view, guesses map[string][]byte) lineage {
 	l, last := lineage{source: nothing{}}, views[len(views)-1]
 	for i, v := range views[:len(views)-1] {
-		if l.source = (either{v, l.source}); v.node == m.ID.Node() {
+		l.source = (either{v, l.source})
+		if v.node == m.ID.Node() {
 			l.sinceOwn, l.unbroken = nil, true
 		}
 		next := views[i+1]
@@ -138,7 +141,8 @@ func (m *mending) trace(s *traced, from, to *view, key base.Key) error {
 	s.trace = tracer.Trace(key, s.stored)
 	for entries := []raftpb.Entry(nil); id != to.Descriptor.ID || at.Index < to.Record.Applied.Index; {
 		if len(entries) == 0 {
-			if entries = m.Committed(to.node, id, at); len(entries) == 0 {
+			entries = m.Committed(to.node, id, at)
+			if len(entries) == 0 {
 				return errUntraceable
 			}
 		}
@@ -146,7 +150,8 @@ func (m *mending) trace(s *traced, from, to *view, key base.Key) error {
 		if command := wire.Command(e); command != nil && !s.trace.Apply(e.Term, command) {
 			return errUntraceable
 		}
-		if at, entries = (raftlog.Position{Index: e.Index, Term: e.Term}), entries[1:]; s.trace.Range() != id {
+		at, entries = (raftlog.Position{Index: e.Index, Term: e.Term}), entries[1:]
+		if s.trace.Range() != id {
 			id, at, entries = s.trace.Range(), record.Origin, nil
 		}
 	}

@@ -27,7 +27,8 @@ func (t *taking) guess(part statemachine.Audit, e peerview.Excerpt) peerview.Exc
 				patches[key] = append(patches[key], some...)
 			}
 		}
-		if maps.DeleteFunc(found, func(key string, _ []byte) bool { _, known := e.Known[key]; return known }); len(found) > 0 {
+		maps.DeleteFunc(found, func(key string, _ []byte) bool { _, known := e.Known[key]; return known })
+		if len(found) > 0 {
 			beneath = append(beneath, found)
 		}
 	}
@@ -38,13 +39,15 @@ func (t *taking) guess(part statemachine.Audit, e peerview.Excerpt) peerview.Exc
 		}
 		for _, traces := range []bool{false, true} {
 			whole := peerview.NewExcerpt()
-			if maps.Copy(whole.Known, guesses); traces {
+			maps.Copy(whole.Known, guesses)
+			if traces {
 				earlier := t.lineageOf(t.upToGoal, guesses)
 				for _, gap := range gaps {
 					maps.Copy(whole.Known, earlier.read(gap).Known)
 				}
 			}
-			if maps.Copy(whole.Known, e.Known); part.Proves(valuesOf(whole.Known)) {
+			maps.Copy(whole.Known, e.Known)
+			if part.Proves(valuesOf(whole.Known)) {
 				return whole
 			}
 		}

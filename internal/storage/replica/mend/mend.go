@@ -175,11 +175,13 @@ func (t *taking) take(part statemachine.Audit, end string, e peerview.Excerpt) (
 	}
 	own := peerview.NewExcerpt()
 	if v := t.views[t.ID.Node()]; v != nil {
-		if own = v.read(part.Interval); v.lost != nil {
+		own = v.read(part.Interval)
+		if v.lost != nil {
 			return v.lost
 		}
 	}
-	if t.gained = t.gained || knowsMore(e, own); e.IsWhole() {
+	t.gained = t.gained || knowsMore(e, own)
+	if e.IsWhole() {
 		t.cover(part.Interval, e.Known)
 	} else {
 		t.lacks = lacking(e)[0].Start

@@ -95,7 +95,8 @@ func Overwrite(db *store.Store, changes *store.Buffer, reader *peerview.Reader, 
 			p.cover(in, e.Known)
 		}
 		stored.Close()
-		if in.Start = string(page.Context); len(p.cleared)+len(p.written) > 0 {
+		in.Start = string(page.Context)
+		if len(p.cleared)+len(p.written) > 0 {
 			p.addTo(changes)
 			changes.Commit()
 		}

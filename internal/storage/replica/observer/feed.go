@@ -189,7 +189,8 @@ func (f *Feed) syncObservers() {
 	now, lag := f.host.Now(), time.Duration(0)
 	observers := make(map[Replica]*tracked, len(f.observers))
 	for _, r := range f.host.Replicas() {
-		if observers[r] = f.observers[r]; observers[r] == nil {
+		observers[r] = f.observers[r]
+		if observers[r] == nil {
 			observers[r] = &tracked{Replica: r, currentAt: now}
 		}
 		f.chooseSource(observers[r], now)
@@ -332,10 +333,12 @@ func (f *Feed) miss(o *tracked, tooOld bool) {
 	if tooOld || o.misses >= len(f.liveVoters(o.Descriptor().Span.Start)) {
 		o.release(o.missedAt) // scans that are waiting should ask another replica instead
 	}
-	if f.chooseSource(o, o.missedAt); !tooOld {
+	f.chooseSource(o, o.missedAt)
+	if !tooOld {
 		return
 	}
-	if o.tooOld++; o.tooOld >= len(f.liveVoters(o.Descriptor().Span.Start)) {
+	o.tooOld++
+	if o.tooOld >= len(f.liveVoters(o.Descriptor().Span.Start)) {
 		f.logger.Info("an observer has fallen too far behind, and will be seeded again", "range", o.Descriptor().ID)
 		o.fetching = true // for good
 		f.host.Go(o.Remove)

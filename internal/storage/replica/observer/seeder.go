@@ -82,7 +82,8 @@ func (s *seeder) start(d base.Descriptor, from base.NodeID) {
 	h.Go(func() {
 		_, err := h.Ask(from, wire.Append(h.NewFrame(), d.ID, wire.Seed, &raftpb.Message{}), seedTime)
 		s.feed.steps.Push(func() {
-			if delete(s.underWay, from); err == nil {
+			delete(s.underWay, from)
+			if err == nil {
 				s.seeded.Add(1)
 			} else {
 				s.feed.logger.Debug("could not seed an observer", "range", d.ID, "node", from, "error", err)

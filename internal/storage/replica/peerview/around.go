@@ -41,7 +41,8 @@ const (
 // PageAround returns the first records of an interval on one node, which goes on past its bad blocks, and the key at which to go on.
 func (r *Reader) PageAround(node base.NodeID, in statemachine.Interval) (_ Excerpt, next string, _ error) {
 	answer, err := r.ask(node, wire.Page, raftpb.Message{Reject: true, Entries: []raftpb.Entry{{Data: []byte(in.Start)}, {Data: []byte(in.End)}}})
-	if next = string(answer.Context); err != nil || next <= in.Start {
+	next = string(answer.Context)
+	if err != nil || next <= in.Start {
 		return NewExcerpt(in), in.End, err
 	}
 	e := NewExcerpt()
@@ -50,7 +51,8 @@ func (r *Reader) PageAround(node base.NodeID, in statemachine.Interval) (_ Excer
 		case keyAndValue:
 			e.Known[key] = pair[1].Data
 		case unknownKey:
-			if e.Unknown[key] = true; len(pair[1].Data) > 0 {
+			e.Unknown[key] = true
+			if len(pair[1].Data) > 0 {
 				e.Beneath[key] = pair[1].Data
 			}
 		case keyAndPatch:
@@ -107,7 +109,8 @@ func (v *View) lookUp(key string, mayReject bool) (answer raftpb.Message, err er
 	} else {
 		err = v.contents.Scan(key, statemachine.Only(key).End, func(_, value []byte) bool { answer.Context = bytes.Clone(value); return false })
 	}
-	if answer.Reject = err != nil; mayReject {
+	answer.Reject = err != nil
+	if mayReject {
 		return answer, nil
 	}
 	return answer, err

@@ -178,7 +178,8 @@ func (t *tally) take(some memberSet) (fresh memberSet) {
 
 func (pl *Poller) newPoll(r Request) *poll {
 	p := &poll{poller: pl, own: tally{descriptor: r.Descriptor, claim: r.Term}, patient: r.Patient, done: r.Done}
-	if p.own.agreed = p.own.memberOn(r.Leader); r.Agreed != 0 {
+	p.own.agreed = p.own.memberOn(r.Leader)
+	if r.Agreed != 0 {
 		p.own.agreed |= p.own.memberOn(r.Agreed)
 	}
 	if d := pl.meta.Load(); d != nil && r.Descriptor.ID != d.ID {

@@ -23,7 +23,8 @@ func (n *nodes) Alive(base.NodeID) bool { return true }
 func (n *nodes) Revoked() uint64        { return uint64(n.self) }
 
 func (n *nodes) Question(to base.NodeID, question []byte, timeout time.Duration, done func([]byte, error)) {
-	if n.questions.Add(1); n.terms[to] == 0 {
+	n.questions.Add(1)
+	if n.terms[to] == 0 {
 		time.AfterFunc(timeout, func() { done(nil, context.DeadlineExceeded) })
 		return
 	}

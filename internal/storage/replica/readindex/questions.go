@@ -135,7 +135,8 @@ func (r *respondent) mustSpace() bool {
 		return r.spacing
 	}
 	early := gap - time.Since(r.sentAt)
-	if r.spacing = early > 0; r.spacing {
+	r.spacing = early > 0
+	if r.spacing {
 		time.AfterFunc(early, func() {
 			r.mu.Lock()
 			r.spacing = false
@@ -154,7 +155,8 @@ func (r *respondent) take(q *question, answer []byte) {
 	} else {
 		r.usual = took
 	}
-	if r.heardAt = now; slices.Contains(answer[revokedBytes:], 0) {
+	r.heardAt = now
+	if slices.Contains(answer[revokedBytes:], 0) {
 		r.refusedAt = now
 	}
 	r.sent = slices.DeleteFunc(r.sent, func(other *question) bool { return other == q })
@@ -214,7 +216,8 @@ func (r *respondent) look() {
 		}
 		if i == 0 && q.slow {
 			r.waiting = slices.DeleteFunc(r.waiting, func(it item) bool { return it.over.Load() })
-			if slow = append(slow, r.waiting...); late > LostSlack {
+			slow = append(slow, r.waiting...)
+			if late > LostSlack {
 				lost, r.waiting = append(lost, r.waiting...), nil // those that are patient ask again
 			}
 		}

@@ -68,10 +68,12 @@ func (rs *Retries) take() (round *Round) {
 func (rs *Retries) Leave(round *Round) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if round.readers--; round.readers > 0 {
+	round.readers--
+	if round.readers > 0 {
 		return
 	}
-	if round.cancel(); rs.next == round {
+	round.cancel()
+	if rs.next == round {
 		rs.next = nil
 	}
 }

@@ -25,7 +25,8 @@ func TestReadsInTroubleShareOnlyARoundThatBeginsAfterThem(t *testing.T) {
 			readers.Go(func() {
 				came, round := now(), rs.Join(t.Context(), retry)
 				defer rs.Leave(round)
-				if <-round.done; round.confirmation.Generation < came {
+				<-round.done
+				if round.confirmation.Generation < came {
 					t.Errorf("a read at %d was confirmed by a round from %d", came, round.confirmation.Generation)
 				}
 			})

@@ -161,7 +161,8 @@ func (d detour) applyAll(m *Result, guesser statemachine.Guesser, entries []raft
 		stop = math.MaxUint64
 	}
 	for _, e := range entries {
-		if m.Reached = (raftlog.Position{Index: e.Index, Term: e.Term}); e.Index >= stop {
+		m.Reached = (raftlog.Position{Index: e.Index, Term: e.Term})
+		if e.Index >= stop {
 			d.skip(m, guesser, e)
 			continue
 		}
@@ -197,7 +198,8 @@ func (d detour) commands(of base.RangeID, entries []raftpb.Entry) statemachine.C
 
 func (d detour) skip(m *Result, guesser statemachine.Guesser, e raftpb.Entry) {
 	for id, command := range d.commands(m.Descriptor.ID, []raftpb.Entry{e}) {
-		if guesser.Skip(command); id != m.Descriptor.ID {
+		guesser.Skip(command)
+		if id != m.Descriptor.ID {
 			m.beyond = append(m.beyond, d.guessing.Rows(command)...)
 		}
 	}

@@ -91,7 +91,8 @@ func (m *Result) Sift(in statemachine.Interval) (page store.Page, unsure []Unsur
 	}
 	for i, key := range all.Keys {
 		if key < page.Next && !has(keys, key) {
-			if page.Keys, page.Values = append(page.Keys, key), append(page.Values, all.Values[i]); has(all.Shadowed, key) {
+			page.Keys, page.Values = append(page.Keys, key), append(page.Values, all.Values[i])
+			if has(all.Shadowed, key) {
 				page.Shadowed = append(page.Shadowed, key)
 			}
 		}

@@ -70,7 +70,8 @@ func (s *guessingStore) Get(key string) []byte {
 	}
 	value, err := s.TryGet(key)
 	if err != nil {
-		if s.failures++; s.failures == surveyAfter {
+		s.failures++
+		if s.failures == surveyAfter {
 			s.survey()
 		}
 	}

@@ -64,7 +64,8 @@ type Result struct {
 func (m *Result) Page(in statemachine.Interval) store.Page {
 	page := m.unsaved.Page(in, wire.PageBytes)
 	for _, doubt := range m.doubts {
-		if doubt = (statemachine.Interval{Start: max(doubt.Start, in.Start), End: min(doubt.End, page.Next)}); doubt.Start < doubt.End {
+		doubt = (statemachine.Interval{Start: max(doubt.Start, in.Start), End: min(doubt.End, page.Next)})
+		if doubt.Start < doubt.End {
 			page.Doubtful = append(page.Doubtful, doubt)
 		}
 	}
@@ -117,7 +118,8 @@ func (r Replayer) until(rec record.Record, stopAt uint64) (m *Result, blocked ui
 	}
 	scratch.OnBadBlock = func(error) { m.Stuck = true }
 	machine := open(r.Range, rec.State)
-	if m.Descriptor, m.States = machine.Descriptor(), [][]byte{rec.State}; m.Stuck {
+	m.Descriptor, m.States = machine.Descriptor(), [][]byte{rec.State}
+	if m.Stuck {
 		return m, 0
 	}
 

@@ -31,7 +31,8 @@ func (a appender) Descriptor() base.Descriptor   { return replicatest.Pair() }
 func (a appender) AppendState(dst []byte) []byte { return append(dst, a.store.Get(row)...) }
 
 func (a appender) Apply(_ uint64, command []byte) statemachine.Outcome {
-	if a.store.Set(row, slices.Concat(a.store.Get(row), command)); string(command) == "!" {
+	a.store.Set(row, slices.Concat(a.store.Get(row), command))
+	if string(command) == "!" {
 		machinestore.Unwind(io.ErrUnexpectedEOF)
 	}
 	return statemachine.Outcome{}

@@ -93,7 +93,8 @@ func (k *Keeper) Run(ctx context.Context, every time.Duration) {
 				durable = nil
 			}
 		}
-		if grown = k.grown; k.IsLong() && !k.trimLog() {
+		grown = k.grown
+		if k.IsLong() && !k.trimLog() {
 			grown = nil // it cannot be cut yet, so do not flush again for every append
 		}
 	}

@@ -55,14 +55,16 @@ func (k *Keeper) reviewSpill() {
 				alive[node] = k.host.Alive(node)
 			}
 			if node != k.host.Node() && (member.Demoted || !alive[node]) {
-				if s.absent[node] = true; !s.givenUp[node] {
+				s.absent[node] = true
+				if !s.givenUp[node] {
 					spilling.Prolong(k.host.Now())
 				}
 			}
 		}
 	}
 	maps.DeleteFunc(s.givenUp, func(node base.NodeID, _ bool) bool { return !s.absent[node] })
-	if s.Retain(k.spills); s.Bytes() > s.budget.Load() {
+	s.Retain(k.spills)
+	if s.Bytes() > s.budget.Load() {
 		k.giveUpSpill(raftlog.ErrSpillFull)
 	}
 }

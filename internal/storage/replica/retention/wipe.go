@@ -49,7 +49,8 @@ func (k *Keeper) tendWipe() {
 			begun.Store(err == nil)
 			return err
 		})
-		if w.due = k.host.Now() + wipeEvery; begun.Load() { // or else the disk is full
+		w.due = k.host.Now() + wipeEvery
+		if begun.Load() { // or else the disk is full
 			w.due, w.through = 0, through
 		}
 	}

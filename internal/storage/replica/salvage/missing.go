@@ -31,7 +31,8 @@ func (s *Salvager) ReportMissing() error {
 	s.Host.Go(func() {
 		for wait.For(s.Host.Context(), MissingPause) == nil {
 			now := s.LogsWithout(present)
-			if missing = slices.DeleteFunc(missing, func(id base.RangeID) bool { return !slices.Contains(now, id) }); len(missing) == 0 {
+			missing = slices.DeleteFunc(missing, func(id base.RangeID) bool { return !slices.Contains(now, id) })
+			if len(missing) == 0 {
 				return
 			}
 			s.Logger.Error("the store still lacks some replicas that have a log", "ranges", missing)

@@ -41,7 +41,8 @@ func (s *attempt) askPeers() (offers []offer, silent int, catchingUp bool) {
 			theirs, behind, err := s.offersOf(peer, &q)
 			mu.Lock()
 			defer mu.Unlock()
-			if offers, catchingUp = append(offers, theirs...), catchingUp || behind; err != nil {
+			offers, catchingUp = append(offers, theirs...), catchingUp || behind
+			if err != nil {
 				silent++
 			}
 		})

@@ -21,7 +21,8 @@ func (s *Salvager) Resupply(report func(missing []base.RangeID)) (restart bool) 
 		s := &attempt{Salvager: s, late: true}
 		done, err := s.resume()
 		report(s.missing())
-		switch pause = min(2*pause, mend.LongestPause); {
+		pause = min(2*pause, mend.LongestPause)
+		switch {
 		case done:
 			return false
 		case errors.Is(err, errInTheWay):

@@ -75,7 +75,8 @@ func (s *Salvager) RunIfNeeded(damaged bool) (salvaged bool, _ error) {
 		unfinished = unfinished || string(key) == UnfinishedKey
 		return damaged
 	})
-	if view.Close(); bad == nil && !unfinished {
+	view.Close()
+	if bad == nil && !unfinished {
 		return false, nil
 	}
 	for try := 0; ; try++ {
@@ -192,7 +193,8 @@ func (s *attempt) lookUpRecord(id base.RangeID) map[string][]byte {
 		if !certain && spare != nil {
 			value, certain = lookUp(store.SpareOf(key))
 		}
-		if readable = readable && certain; value != nil {
+		readable = readable && certain
+		if value != nil {
 			found[key] = value
 		}
 		return value != nil

@@ -113,7 +113,8 @@ func (r *fieldReader) next(reuse []byte) []byte {
 		return nil
 	}
 	field := slices.Grow(reuse[:0], int(size))[:size]
-	if _, r.err = io.ReadFull(r, field); r.err != nil {
+	_, r.err = io.ReadFull(r, field)
+	if r.err != nil {
 		return nil
 	}
 	return field

@@ -33,7 +33,8 @@ func FuzzSnapshotFields(f *testing.F) {
 			if !whole {
 				want = nil
 			}
-			if got = in.next(got); !bytes.Equal(got, want) || whole != (in.err == nil) {
+			got = in.next(got)
+			if !bytes.Equal(got, want) || whole != (in.err == nil) {
 				t.Fatalf("field %d of %x is %q (%v), want %q", i, stream, got, in.err, want)
 			}
 		}
@@ -57,7 +58,8 @@ func TestAStreamIsTakenOnlyIfItIsComplete(t *testing.T) {
 		if err == nil {
 			err = in.CopyTo(func(key, value []byte) error { got = append(got, string(key), string(value)); return nil })
 		}
-		if must.Equal(t, fmt.Sprint("whether it is taken at ", length), err == nil, length == stream.Len()); err == nil {
+		must.Equal(t, fmt.Sprint("whether it is taken at ", length), err == nil, length == stream.Len())
+		if err == nil {
 			must.Equal(t, "what arrived", []any{in.Descriptor.ID, in.Record, got}, []any{sent.Descriptor.ID, sent.Record, []string{"a", "b", "m", "n"}})
 		}
 	}

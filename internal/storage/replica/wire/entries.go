@@ -20,7 +20,8 @@ func HintedValue(hint []byte, key string) (value []byte, ok bool) {
 	if n <= 0 || length != uint64(len(key)) || len(hint) < n+len(key) || string(hint[n:n+len(key)]) != key {
 		return nil, false
 	}
-	if value = hint[n+len(key):]; len(value) == 0 {
+	value = hint[n+len(key):]
+	if len(value) == 0 {
 		return nil, true
 	}
 	return value, true

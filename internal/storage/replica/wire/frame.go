@@ -105,7 +105,8 @@ func Decode(messages []Message, frame []byte) (from base.NodeID, seq uint64, _ [
 		}
 		messages = append(messages, Message{Range: base.RangeID(binary.BigEndian.Uint64(rest)), Kind: Kind(rest[8])})
 		size := int(binary.BigEndian.Uint32(rest[9:]))
-		if rest = rest[messageHeaderLen:]; size > len(rest) {
+		rest = rest[messageHeaderLen:]
+		if size > len(rest) {
 			return 0, 0, nil, ErrShortFrame
 		}
 		if err := messages[len(messages)-1].Unmarshal(rest[:size]); err != nil {

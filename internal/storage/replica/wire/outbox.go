@@ -51,7 +51,8 @@ func (o *Outbox) AddQuietly(lane transport.Lane, id base.RangeID, k Kind, m *raf
 	if len(frame) == 0 {
 		frame = o.from.NewFrame(frame)
 	}
-	if o.frames[out] = Append(frame, id, k, m); len(o.frames[out]) >= FullFrameBytes {
+	o.frames[out] = Append(frame, id, k, m)
+	if len(o.frames[out]) >= FullFrameBytes {
 		o.send(out.to)
 		o.frames[out] = nil
 	}

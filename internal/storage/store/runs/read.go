@@ -128,7 +128,8 @@ func (d *Folder) locate(p Pointer) (_ *file, block []byte, _ error) {
 }
 
 func (r *Reader) open(f *file) (stored source, err error) {
-	if stored = r.opened[f.ID]; stored != nil {
+	stored = r.opened[f.ID]
+	if stored != nil {
 		return stored, nil
 	}
 	if r.opened == nil || len(r.opened) >= mostOpenFiles {

@@ -35,7 +35,8 @@ func (w *Writer) Append(bucket string, records []statemachine.Record) (pointers 
 		places[i] = Pointer{Offset: int64(length), Length: int64(len(block)), sum: checksum([]byte(r.Key), block)}
 		length += len(block)
 	}
-	if run = run[:length]; length < room*3/4 {
+	run = run[:length]
+	if length < room*3/4 {
 		run = slices.Clone(run) // so that it takes about the memory that it counts for
 	}
 	id, offset := w.place(bucket, statemachine.Interval{Start: records[0].Key, End: records[len(records)-1].Key + "\x00"}, run)

@@ -24,7 +24,8 @@ func splitCondition(text string) (column string, op client.Operator, values []st
 	if parts == nil || strings.HasSuffix(strings.ToLower(parts[1]), " not") {
 		return "", "", nil, fmt.Errorf("write a column, then =, !=, <, <=, >, >= or in, and then a value; or a column and then %q or %q", schema.IsNull, schema.IsNotNull)
 	}
-	switch op = client.Operator(strings.ToLower(strings.Join(strings.Fields(parts[2]+parts[4]+parts[6]), " "))); op {
+	op = client.Operator(strings.ToLower(strings.Join(strings.Fields(parts[2]+parts[4]+parts[6]), " ")))
+	switch op {
 	case schema.IsNull, schema.IsNotNull:
 	case schema.In:
 		list := strings.TrimSpace(parts[5])
