@@ -172,6 +172,7 @@ Some entries keep words that the code and the manual no longer use.
 | [disk-budget](disk-budget.md) | A limit on the files that exports take | |
 | [memory-limit](memory-limit.md) | One limit on a node's memory | |
 | [raft-log](raft-log.md) | One log for all of a node's Raft groups | |
+| [patches](patches.md) | Storing a write as the cells that it changed | |
 | [write-buffer](write-buffer.md) | A buffer between each replica and the store | |
 | [row-cache](row-cache.md), [old-rows](old-rows.md) | Finding the row that a write replaces | **`fastcache`**, by [a ring](rows-in-place.md) |
 | [rows-in-place](rows-in-place.md) | Keeping a table that fits in the row cache, and what a miss costs | |

@@ -18,6 +18,8 @@ Whether a transaction succeeds depends on all of its rows, but what it does to e
 Holes that overlap on every copy are closed by what the state already has: a segment's totals, a bucket's bytes, and the one run of an instant's pieces (`ranges/audit.go`).
 The totals are also a second check. A segment that was put together, and does not have them, is refused.
 
+A row may also be put together from one copy's base and another's [patch](patches.md#bad-blocks).
+
 A record that no copy can read, and that has not changed, stays in its bad block. So it stops only the commands that need it. Every transaction looks for an earlier outcome, though, and a filter sends one lookup in a hundred into a block that lacks the key.
 A damaged leader therefore makes that lookup before it logs the command, and turns the command away if it fails (`replica/unreadable.go`).
 

@@ -20,6 +20,8 @@ The third. The Raft log already makes everything durable, so the store only need
 A replica saves at 512 KiB or after 5 s. A prepare that begins and ends between two saves never reaches the store,
 and a hot row is written once. A range's whole small state is one record, which makes splits and snapshots short.
 
+A row of which little has changed now leaves the buffer as [a patch](patches.md).
+
 Scans read the store and not the buffer, so a range saves at the moment a pin becomes ready.
 
 The first option was not built, so there is no measured comparison.
