@@ -10,6 +10,7 @@ The last column below says where an entry describes a mechanism that has since b
 | Release 0.1 | Commit `1dd3f3f` |
 | Release 0.2 | Commit `4dc95b4` |
 | Release 0.3 | Commit `3d4643c` |
+| Release 0.5 | Commit `027a84c0` |
 | The reference cluster | The machines of [the performance page](../docs/performance.md), with its table and load |
 | *Experiment* | A figure from a throwaway program that was written before the product. Commit `8f126ca` holds the code, raw results and methods, under `experiments/`. They ran on a 32-core KVM guest that other jobs shared, mostly once each, so gaps under about 30% mean little. |
 | The worker | A child process at idle priority that rendered and sent exports. It [has been removed](one-pace.md#what-went-and-what-each-was-worth). |
@@ -111,6 +112,7 @@ Some entries keep words that the code and the manual no longer use.
 | [forgetting-decisions](forgetting-decisions.md) | When an anchor drops a decision | All, by [verdicts](verdicts.md) |
 | [deleting-tables](deleting-tables.md) | Deleting a table that transactions are using | Decisions in a table's range, by [verdicts](verdicts.md) |
 | [pending-deletions](pending-deletions.md) | Deletions wait for every range, so that reads need not ask the meta leader | |
+| [update](update.md) | Setting some cells of a row | |
 | [changing-columns](changing-columns.md) | Adding and dropping columns without rewriting rows | |
 | [hidden-tables](hidden-tables.md) | Replacing a table in one step, and repeats across that | Transactions on hidden tables, by [bulk-ingest](bulk-ingest.md) |
 | [bulk-ingest](bulk-ingest.md) | Loading a table from sorted files, without the log | |
