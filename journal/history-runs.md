@@ -68,7 +68,31 @@ Version 5 has no runs, and is otherwise the same build. These are single runs on
 
 **The target of 8% is missed by a little.** Writing the old rows once is 7.6% here, and the rest is their keys, which take room in the memtables and are still compacted. For narrow rows the keys are most of what is left.
 
-**Costs.** A value is compressed by itself, where a block of Pebble's had several. In `BenchmarkHistoryOnDisk`, a narrow row took 143 to 158 bytes in history against 129 in the table, and a wide one 1,550 to 1,700 against 1,580.
+### A short night showed no gain
+
+Three alternating pairs compared the build with runs against its parent, which had the leeway. Both had undo records, and neither had patches. They ran on a 32-core AMD EPYC guest.
+
+    scripts/pin-night ./tidemark --rows 400000 --warmup 15 --baseline 18 --hold 27 --after 3 --seed 7311 --download -- --mix update=100
+
+| | With the leeway | With runs |
+|---|---|---|
+| Store KB for a write before the pin | 5.5, 6.3, 6.0 | 5.9, 5.9, 5.9 |
+| Under the pin | 8.7, 11.3, 10.7 | 11.7, 11.9, 11.6 |
+| In the 3 s after the hold | 13.9, 10.3, 11.9 | 12.2, 11.2, 12.3 |
+| CPU µs for a write under the pin | 489, 483, 480 | 476, 471, 492 |
+| Read p99 under the pin, ms | 24.4, 5.0, 4.7 | 4.2, 4.3, 5.2 |
+| That against its baseline | 2.51, 1.34, 1.74 | 1.08, 1.51, 2.01 |
+| The old instant's download, after the hold, s | 4.5, 3.4, 2.7 | 2.9, 2.9, 2.9 |
+
+Every answer was right. The host took a tenth of the CPU from the first run with the leeway.
+
+**The build with runs wrote a tenth more under the pin, and its reads were no better.** Two things may explain that, and neither was checked. The leeway puts compactions off beyond so short a pin.
+And the baseline came only 15 s after the load, when the rows' own compactions were probably not yet steady, so their growth counts as the pin's. There was no control night without a pin.
+So the gain is shown only for the store by itself, against a build without the leeway. Nights with a long warm-up, a pin of two minutes and a control are still needed.
+
+### Costs
+
+A value is compressed by itself, where a block of Pebble's had several. In `BenchmarkHistoryOnDisk`, a narrow row took 143 to 158 bytes in history against 129 in the table, and a wide one 1,550 to 1,700 against 1,580.
 Runs wait in memory for their sync: usually up to half a memtable, and at most two. Each flush syncs one file for every replica and bucket that has grown, which has not been measured with a thousand replicas.
 
 ## How it is checked
