@@ -35,7 +35,7 @@ We chose the observer. The name is ZooKeeper's, whose observers also get only co
 | A storage node sends one seed at a time, at the pace of repairs, and none while it sends or receives a repair. | Redundancy matters more than a copy that has a fallback. |
 | An observer that no voter's log reaches is deleted, and then seeded like a new one. | It needs no second path, and no room for two copies. |
 
-A move is not seamless: the old observer goes at once, and voters render that range until the new one is seeded.
+A move is not seamless: the old observer goes at once. Voters used to render that range until the new one was seeded, and now [a second observer](second-observer.md) does.
 
 ## What went wrong
 

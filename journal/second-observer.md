@@ -46,3 +46,26 @@ I expected two observers to be enough for the voters to scan nothing. The first 
 | A connection from before a peer's reboot was reset, which made the peer a suspect for 3 s. | The call is repeated on a new connection. |
 | While the meta group had no leader, a node listed no replica but its own. This was found by reading. | It uses the nodes that it last knew. |
 | Every retry asked the voters first, in case of a mismatch. After a lost zone, retries are waits for an election. This was found by reading too. | Voters come first only if the node has met a mismatch within a minute, or from the sixteenth retry. |
+
+## Figures
+
+These are for this change alone against its parent, on a small settlement night: 3 + 3 nodes in three zones, 200 partners, 3,000 row writes and 1,000 reads a second, and a zone killed 1 s into the night.
+It ran on eight shared threads of a 32-core guest whose load average was 50 to 150, with all folders on one file system in memory. So the bytes and the disk are sound, but **the waits show no gain that can be trusted**.
+The builds ran in turn. The first pair is an early version, with 3 million rows and before [standing copies](standing-copy.md). The others have 2 million rows.
+
+| Seed | Observers | Voters scanned | In time | Longest wait | Export nodes' cores before the night | An export node's folder afterwards |
+|---|---|--:|--:|--:|--:|--:|
+| 1, early | One | Not counted | 187 | 42.6 s | 0.50 | 420 MB |
+| 1, early | Two | Not counted | 188 | 34.6 s | 0.72 | 694 MB |
+| 1 | One | 193 MB | 2 | 53.3 s | 0.52 | 336 MB |
+| 1 | Two | **0** | 200 | 20.2 s | 0.93 | 513 MB |
+| 2 | One | 350 MB | 200 | 18.4 s | 0.52 | 341 MB |
+| 2 | Two | **0** | **0** | Given up at 100 s | 0.85 | 545 MB |
+
+So the second observer costs the export nodes 1.4 to 1.8 times the CPU outside a night, and 1.5 to 1.7 times the disk. Both have a fixed part, so expect twice on a large table.
+The storage nodes took 3 to 16% more CPU before the night, which is within this machine's noise.
+
+**Two nights crawled, one with each build, and the cause is not known.** In the worse one, partners got 4 MB/s for 100 s, also after the zone was back, while the export nodes used 0.6 of a core and no request was overtaken.
+The copies that finished were right. My guess is the pace that export nodes keep when they share a file system with storage nodes, on a machine whose latency swung. That was not checked, and the full night was not run.
+
+The fault suite's six faults of export nodes ran three times. Every promise held twice. In the other run, compilers and tests shared its cores, and eight writes took over its limit of 2 s, by up to 0.7 s.
