@@ -104,6 +104,9 @@ It fails if the sync before a flush is left out, or that of the folder, or the w
 The simulated clusters' rows are mostly too narrow for runs. So their stories were also run once with both thresholds removed, which put all history there.
 That found the one bug so far: **the scrubber took a growing file for a short one.** It noted the file's length when it opened it, and then came to a value that had been synced since. It now checks only what was synced before it began.
 
+One run of the fault suite with wide rows, on four cores of a very busy machine, was stopped after six kinds of fault. It found no wrong answer, but twice something still waited after 90 s without the export nodes.
+That resembles the known issue starved-suite, and the parent was not run for comparison. Its writes change few cells, so it made hardly any runs, and is weak evidence for them.
+
 ## Wrong guesses
 
 - **That the runs must be a sorted store of their own.** Keys are a few hundredths of wide history's bytes, and nearly all of its difficulty.
