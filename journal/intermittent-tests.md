@@ -75,3 +75,8 @@ The race detector also finds a race inside Pebble 2.1.7, between `EstimateDiskUs
 
 `whole.TestAWitnessKeepsEvenAWriteThatWasTheOnlyOneSinceTheImage` failed once in 42 runs. The witness had kept its data, but had the last count only as a prepared write, so the rescue listed that in a `.pending` file, as the manual says.
 The test demanded it among the rows. It now also takes exactly that one form, and passed 360 runs.
+
+## A deadlock in Pebble's disk in memory
+
+The store's model of history hung once, for 21 minutes. Its stacks showed an import in `MemFS.Link`, which takes a read lock twice, and a power cut waiting for the write lock between the two.
+The product was not involved. `disktest.Crashable` keeps the two calls apart, for the tests that cut the power while an import may be under way. Their steps, seeds and cuts are the same.

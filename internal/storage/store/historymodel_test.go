@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/disktest"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -61,7 +62,7 @@ func (r modelRange) within(bucket int) statemachine.Interval {
 type historyModel struct {
 	*testing.T
 	random *rand.Rand
-	disk   *vfs.MemFS
+	disk   *disktest.Crashable
 	store  *Store
 	ranges []modelRange
 	states []model // by position
@@ -232,7 +233,7 @@ func (m *historyModel) checkCrashes() (last *vfs.MemFS, count int) {
 func (m *historyModel) restart() {
 	m.close()
 	if last, _ := m.checkCrashes(); last != nil {
-		m.disk = last
+		m.disk = disktest.NewCrashable(last)
 	}
 	m.open()
 	position := m.checkWhole("a store that has restarted", m.store.View(), 0)
@@ -327,7 +328,7 @@ func TestHistoryAgreesWithAModelThroughCrashesAtEveryWrite(t *testing.T) {
 
 func runHistoryModel(t *testing.T, seed uint64) {
 	const steps, upgradeAt = 200, 20
-	m := &historyModel{T: t, random: rand.New(rand.NewPCG(seed, 1)), disk: vfs.NewCrashableMem(), states: []model{{}}, version: runsSince - 1}
+	m := &historyModel{T: t, random: rand.New(rand.NewPCG(seed, 1)), disk: disktest.NewCrashable(vfs.NewCrashableMem()), states: []model{{}}, version: runsSince - 1}
 	m.ranges = []modelRange{{first: 0, end: modelRows / 2}, {first: modelRows / 2, end: modelRows}}
 	m.closeReaders()
 	m.open()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrytide/tidemark/internal/rigs/disktest"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -138,7 +139,7 @@ func TestABadBlockCostsOnlyItsOwnRecords(t *testing.T) {
 }
 
 func TestAReplacementIsWholeOrAbsentAfterAPowerCut(t *testing.T) {
-	fs, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(5, 6))
+	fs, rng := disktest.NewCrashable(vfs.NewCrashableMem()), rand.New(rand.NewPCG(5, 6))
 	var cuts []*vfs.MemFS
 	var cutting atomic.Bool
 	var mu sync.Mutex

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/rigs/disktest"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -329,7 +330,7 @@ func TestEveryReaderOfRowsAgreesWithAModel(t *testing.T) {
 
 // powerCuts returns a file system that keeps what a power cut would leave at each operation that changes it.
 func powerCuts(seed uint64) (_ vfs.FS, taken func() []*vfs.MemFS) {
-	fs, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 4))
+	fs, rng := disktest.NewCrashable(vfs.NewCrashableMem()), rand.New(rand.NewPCG(seed, 4))
 	var mu sync.Mutex
 	var cuts []*vfs.MemFS
 	note := func(format string, _ ...any) {
