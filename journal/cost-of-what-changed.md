@@ -1,0 +1,50 @@
+# Paying only for what changed, measured together
+
+[Patches](patches.md), [undo records](undo-records.md), [history's runs](history-runs.md), [the beat](one-beat.md), [the standing copy](standing-copy.md) and [the second observer](second-observer.md) were each measured alone.
+Here `9b19f41c`, which has them all, takes turns with release 0.5 (`027a84c0`) on a 32-core AMD EPYC guest that ran nothing else. Both had the new bench. The seeds were named beforehand, and every run is here, in its order.
+
+## A pin on a table that is larger than memory
+
+    scripts/pin-night ./wrapper --seed 9101 --warmup 40 --baseline 25 --hold 120 --after 5
+
+The wrapper runs the new build for `bench`, and the build under test for anything else. Work is for one row write on one replica, and pairs are before the pin and under it. Every answer was right.
+
+| Build | Seed | Store KB | In the pin's last 30 s | CPU µs | Read p99, ms | Ratio | Write p99, ms | Stolen, % | Verdict |
+|---|--:|---|--:|---|---|--:|---|---|---|
+| 0.5 | 9101 | 13.85, 12.66 | 15.4 | 513, 532 | 5.1, 8.8 | 1.71 | 29, 51 | 0.3, 0 | Failed |
+| New | 9101 | 0.30, 0.72 | 0.90 | 335, 374 | 3.9, 2.9 | 0.75 | 11, 11 | 0, 0 | Void |
+| 0.5 | 9102 | 14.56, 12.55 | 15.3 | 514, 502 | 5.4, 7.4 | 1.38 | 25, 32 | 0, 0 | Failed |
+| New | 9102 | 0.30, 0.72 | 0.91 | 343, 371 | 3.0, 4.4 | 1.49 | 11, 12 | 0, 0 | Failed |
+| 0.5 | 9103 | 13.97, 12.91 | 15.7 | 516, 506 | 5.2, 6.6 | 1.27 | 28, 30 | 0, 0 | Failed |
+| New | 9103 | 0.30, 0.72 | 0.90 | 344, 365 | 3.0, 4.6 | 1.57 | 11, 12 | 0, 0 | Void |
+
+The store writes an eighteenth of what it did, which is within the target of 1.5 KB. But the figure was still rising, and was 1.3 in the 5 s after the release, so these runs do not show a steady state.
+
+**The targets for reads are missed.** They are 1.1 times the baseline under a pin and never over 1.5, and without a pin 0.45 of release 0.5's p99, where these runs have 0.55 to 0.75.
+The new build's windows of 5 s wander between 2.2 and 5.2 ms before the pin, and up to 6.1 under it, so a baseline of 25 s largely decides the ratio. We did not find what moves them.
+The pin adds 6 to 12% to the CPU, and the script allows 5%, so it exited with 1 in all six runs. `--mix update=100` was not run.
+
+## The settlement night
+
+    tidemark bench --dev 9 --export-nodes 3 --zones 3 --settlement --kill-zone 1 --kill-after 15s --kill-for 1m \
+        --node-procs 2 --storage-cpus 0-11 --export-cpus 12-21 --load-cpus 22-25 --partner-cpus 26-31 \
+        --baseline 10s --after 10s --give-up-after 90s --seed 9201 --node-binary BUILD
+
+Pairs are the baseline and the night. A p99 is infinite if over 1% of the requests failed.
+
+| Build | Seed | In time, of 200 | Longest and median wait, s | Read p99, ms | Write p99, ms | Baseline's median write, ms | Serving again, s | `commits` | Right copies, of 400 | Stolen, % |
+|---|--:|--:|---|---|---|--:|--:|---|--:|---|
+| 0.5 | 9201 | 0 | Over 90, 57 | 7,406, ∞ | ∞, ∞ | 8,651 | 13.1 | Failed, 41% | 388 by 90 s | 27, 26 |
+| New | 9201 | 33 | 61, 23 | 170, 199 | 3,211, 4,391 | 315 | 5.6 | Failed, 99.5% | 400 | 12, 11 |
+| 0.5 | 9202 | 12 | 55, 27 | 157, 230 | 557, 7,176 | 198 | 8.8 | Passed | 400 | 0.2, 1.3 |
+| New | 9202 | 148 | 51, 20 | 2,114, 94 | ∞, 6,324 | 5,177 | 2.5 | Failed, 98.3% | 400 | 0, 1.2 |
+| 0.5 | 9203 | 50 | 42, 13 | 50, 121 | 151, 410 | 65 | 3.1 | Passed | 400 | 0, 0.2 |
+
+**Every night failed,** and the target of 200 in time within 40 s is missed. No write was lost, and every read was right.
+The new build's third night was not run, for lack of time, and nor were nights without `--node-procs`. The host spoiled the first pair. So there is one fair pair, and it proves no gain: release 0.5's last night had the shortest waits of all.
+A partner that still waits when the zone dies gets 10 s more, so a slower night can have more partners in time.
+
+**The new build failed `commits` in both nights, and we do not know why.** The gate judges each phase, and the table has the share over all of them. With seed 9201 over 1% failed in the second baseline, and with 9202 in the first.
+That baseline had no stolen time, no exports and no fault, and its median write took 5.2 s, with 9.3 of the 12 storage cores busy. It began 10 s after the table was loaded.
+The disk is one suspect, since the second observers and the first standing copies add to what twelve nodes write to it just then. That is a guess, and it may be a regression.
+The export nodes also used 8.7 and 9.2 cores after the night, against 4.9 to 5.5 in release 0.5. The next runs should try `--observers 1` and a longer warm-up, and record the disk's waits.
