@@ -45,7 +45,7 @@ Two readers ran in a loop over a table of 200,000 rows in 13 parts. It was repla
 No read had a wrong count or two nights. A read that lists the old names and opens them after the exchange fails, because a part's name holds its instant.
 Two folders that release 0.5 left, one killed among its removals and one while staging, were finished with no part fetched twice.
 
-**What is left.** A shard that has a folder to itself shows only its own parts, and on a shared folder's first night nothing tells it that others will come. Tables change one after another, so only the manifest says that all are of one instant.
+**What is left.** Tables change one after another, so only the manifest says that all are of one instant.
 A container that has mounted the table's folder itself keeps the old, emptied one. The exchange on macOS has been compiled, and not run.
 
 **Tests.** `pull.TestAReaderOfATablesFolderNeverGetsAMixtureOrAPart`, `pull.TestAnEarlierReleasesHalfSwapIsFinished`, `pull.TestAnExchangeKeepsWhatOtherShardsHaveShownSinceItWasPlanned`,
@@ -55,3 +55,25 @@ The kill test takes the place of one that killed `pull` at a removal in the tabl
 **Cost.** Each part takes one link and one more removal, and each table six more syncs.
 
 **A model-run tester** replaced a folder that 0.5 had written 85 times, with one to three shards, and killed `pull` 255 times at random system calls. All 116,391 listings of the table's folder were one whole copy, and every folder that was completed verified. Two small working files of killed shards stayed in `lake/`.
+
+## A shared folder's first night
+
+Shards showed their parts as they came in a folder with no whole copy, so after the first of two a reader found half of the table. This was the known issue first-shards-show-part.
+The first shard of a shared folder and the only shard of its own folder have the same arguments and see the same empty folder. One must hide its parts and the other show them, so the user has to say which it is.
+
+| Option | Outcome |
+|---|---|
+| A flag for shared folders | Nothing changes for anyone who does not know of the flag, so the wrong answer stays the default. |
+| Show the parts behind the barrier until all have come | An own folder would have the barrier for good. A reader that skips bad files would still get a part of the table. |
+| Wait for the others before exiting | Shards that run one after another would never finish. |
+| **Keep the parts staged until the copy is whole, unless `--own-folder` is given** | Chosen. Forgetting the flag shows no rows, or last night's, and never a part. |
+
+Only the last was built. A folder whose manifest shows that it already has only some shards of these tables needs no flag, so most jobs of release 0.5 with a folder for each machine go on.
+
+The rule replaces the files with which shards signed in, and about 170 lines that inferred from them who had brought the last copy. That inference had the same fault in a second form:
+if only the first shard had come while the table had one part, the folder counted as its own, and showed a part once the table grew.
+
+**The price.** A shard that lacks the flag, in a new folder or in one where its small table was whole, exits with 0 and shows nothing new. It says so and names the flag, and the run with the flag fetches nothing again.
+It no longer fails on the second such night, since a shared folder whose other machine was down for a night looks the same. Empty sign-in files that 0.5 left stay, and nothing reads them.
+
+**Tests.** `TestAFoldersFirstShardShowsReadersNoPartOfATable`, and `TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome`, whose cases for own folders now pass the flag.

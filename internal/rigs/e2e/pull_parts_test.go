@@ -123,7 +123,7 @@ func TestShardsMakeOneCopyThatVerifyChecksWithNoCluster(t *testing.T) {
 	if out, _ := f.run(t, 0, append(shard(shared, "1/1"), "--json")...); !strings.Contains(out, `"wire_bytes": 0`) {
 		t.Errorf("a pull of what was there already gave %s", out)
 	}
-	f.run(t, 0, shard(own, "2/3")...)
+	f.run(t, 0, append(shard(own, "2/3"), "--own-folder")...)
 	f.refuses(t, 2, "needs --snapshot", shard(own, "1/2")[:8]...)
 	f.refuses(t, 2, "-o FOLDER/", shard(own+"one.parquet", "1/2")...)
 	f.refuses(t, 2, "a shard is I/N", shard(own, "3/2")...)

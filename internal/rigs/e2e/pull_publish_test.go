@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -109,7 +108,8 @@ func TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome(t *testing.T) {
 		f.change(t)
 	}
 	const functions = `key=$(tidemark public-key)
-		shard() { tidemark pull ledger -o lake/ --format parquet --snapshot $1 --shard $2 $3; }
+		shard() { tidemark pull ledger -o lake/ --format parquet --snapshot $1 --shard $2 $3 $4; }
+		shows_nothing() { test -z "$(find lake -name '*.parquet' -o -name manifest.json)"; }
 		holds() { tidemark verify lake/ --public-key $key $2; grep -q $1 lake/manifest.json; }
 		`
 	for name, script := range map[string]string{
@@ -122,22 +122,30 @@ func TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome(t *testing.T) {
 			shard tuesday 1/2; holds monday; shard tuesday 2/2; holds tuesday`,
 		"the only part comes last": `for night in monday tuesday; do for i in 2 1; do shard $night $i/2 '--where=id<-5'; done; done
 			shard wednesday 2/2 '--where=id<-5'; holds tuesday`,
-		"a folder for two of the shards": `for night in monday tuesday; do shard $night 1/999; shard $night 2/999; done
+		"a folder for two of the shards": `for night in monday tuesday; do shard $night 1/999 --own-folder; shard $night 2/999; done
+			shard monday 1/999 --own-folder
 			holds tuesday --shard=1/999; holds tuesday --shard=2/999`,
 		"a table outgrows two shards": `for i in 1 2; do shard monday $i/3 '--where=id<-5'; done; shard tuesday 1/3; holds monday
-			shard tuesday 2/3; holds tuesday --shard=1/3; holds tuesday --shard=2/3`,
+			shard tuesday 2/3; holds monday; shard tuesday 3/3; holds tuesday`,
 		"a table outgrows the first of three that share": `for i in 0 1 2; do shard monday $i/3 '--where=id<-5'; done; test -z "$(find lake -name '.*')"
 			shard monday 1/3 '--where=id<-5'; shard tuesday 1/3; shard tuesday 2/3; holds monday; shard tuesday 3/3; holds tuesday`,
 		"the first shard had it all": `shard monday 1/2 '--where=id<-5'; shard tuesday 2/2; holds monday
-			if shard wednesday 2/2 2> said; then exit 1; fi; grep 'only other shards' said; holds monday; shard wednesday 1/2; holds wednesday`,
-		"a later manifest of another table": `shard monday 1/2; tidemark pull ledger -o later/ --format parquet
-			sed 's/"ledger"/"other"/' later/manifest.json > lake/manifest.json; shard tuesday 1/2; holds tuesday --shard=1/2`,
+			shard wednesday 2/2 2> said; grep -e --own-folder said; holds monday; shard wednesday 1/2; holds wednesday`,
+		"a later manifest of another table": `shard monday 1/2 --own-folder; tidemark pull ledger -o later/ --format parquet
+			sed 's/"ledger"/"other"/' later/manifest.json > lake/manifest.json; shard tuesday 1/2 --own-folder; holds tuesday --shard=1/2`,
 		"one part beside another table's manifest": `for i in 1 2; do shard monday $i/2 '--where=id<-5'; done; cp lake/manifest.json .
-			for i in 2 1; do rm -f lake/.ledger.shard-*; sed 's/"ledger"/"other"/' manifest.json > lake/manifest.json
+			for i in 2 1; do sed 's/"ledger"/"other"/' manifest.json > lake/manifest.json
 				rm -f lake/.ledger.staged/.part-*; shard tuesday $i/2; cp manifest.json lake; holds monday; done
-			rm lake/manifest.json; if shard wednesday 1/2 2> said; then exit 1; fi; grep 'may be a whole copy' said; shard wednesday 2/2; holds wednesday`,
-		"no manifest":    `shard monday 1/1; mv lake/manifest.json .; shard tuesday 1/2; mv manifest.json lake; holds monday`,
-		"its own folder": `shard monday 1/2 '--where=id<-5'; shard tuesday 1/2; holds tuesday --shard=1/2; shard wednesday 2/3; holds wednesday --shard=2/3`,
+			rm lake/manifest.json; shard wednesday 1/2; cp manifest.json lake; holds monday; shard wednesday 2/2; holds wednesday`,
+		"no manifest": `shard monday 1/1; mv lake/manifest.json .; shard tuesday 1/2; mv manifest.json lake; holds monday`,
+		"its own folder": `shard monday 1/2 --own-folder '--where=id<-5'; shard tuesday 1/2 --own-folder; holds tuesday --shard=1/2
+			shard wednesday 2/3; holds wednesday --shard=2/3`,
+		"its own folder, said late": `shard monday 1/2; shows_nothing; shard monday 1/2 --own-folder --json | grep '"wire_bytes": 0'; holds monday --shard=1/2`,
+		"the first night is lost": `shard monday 1/2; shows_nothing; shard tuesday 1/2; shows_nothing; shard tuesday 2/2; holds tuesday
+			test -z "$(find lake -name '.*')"`,
+		"a table outgrows the only shard that came": `shard monday 1/2 '--where=id<-5'; shard tuesday 1/2; holds monday; shard tuesday 2/2; holds tuesday`,
+		"all at once on the first night": `for round in 1 2 3; do rm -rf lake; jobs=
+			for i in 1 2 3 4; do shard monday $i/4 & jobs="$jobs $!"; done; for job in $jobs; do wait $job; done; holds monday; done`,
 	} {
 		t.Run(name, func(t *testing.T) { mustRun(t, f.shell(t, t.TempDir(), functions+script)) })
 	}
@@ -151,12 +159,9 @@ func TestAFoldersFirstShardShowsReadersNoPartOfATable(t *testing.T) {
 		mustRun(t, f.shell(t, dir, "tidemark pull ledger -o lake/ --format parquet --snapshot monday --shard "+shard))
 		return len(must.Get(filepath.Glob(filepath.Join(dir, "lake/ledger/*.parquet"))))
 	}
-	known.Bug(t, "first-shards-show-part", func() error {
-		if first, all := shown("1/2"), shown("2/2"); first != 0 && first != all {
-			return known.Broken("a reader found %d of %d parts", first, all)
-		}
-		return nil
-	})
+	if first, all := shown("1/2"), shown("2/2"); first != 0 || all < 2 {
+		t.Errorf("a reader found %d of %d parts", first, all)
+	}
 }
 
 func TestEmptyChangesReplaceNoTable(t *testing.T) {

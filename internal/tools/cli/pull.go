@@ -38,6 +38,7 @@ type pullCommand struct {
 	wait      time.Duration
 	limitRate byteSize
 	shard     client.Shard
+	ownFolder bool
 }
 
 func newPullCommand() *cobra.Command {
@@ -91,6 +92,7 @@ run, or its export was deleted (the next run starts a new export).`,
 	flags.StringVar(&p.changes, "changes", "", "also write the changes from --base to this `file`, as --since would; unless its name sets a format, it has that of -o")
 	flags.DurationVar(&p.wait, "wait", 0, "wait this long for a --snapshot that a schedule has yet to take")
 	flags.TextVar(&p.shard, "shard", client.Shard{}, "take only every Nth Parquet part of a --snapshot, as machine `I/N`; number the machines from 0 or from 1")
+	flags.BoolVar(&p.ownFolder, "own-folder", false, "with --shard, show this shard's parts at once, since the others go to other folders")
 	flags.BoolVar(&p.zstd, "zstd", false, "compress the output, whatever its name")
 	// Without the SHA-256 a pull takes a third less CPU, and is no longer held to the 1.3 to 1.7 GB/s that one core can hash. It is off by
 	// default because that hash is the only proof of a copy once its export has ended. Use it on a link of over 2 Gbit/s, for a copy that
@@ -216,7 +218,10 @@ func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
 			job.Request.Format, job.Container = "ndjson", pull.Parquet
 		}
 	}
-	job.Shard = p.shard
+	job.Shard, job.OwnFolder = p.shard, p.ownFolder
+	if p.ownFolder && p.shard.N == 0 {
+		return job, usageErrorf("--own-folder needs --shard")
+	}
 	if p.shard.N > 0 && job.Container != pull.Parts {
 		return job, usageErrorf("--shard divides Parquet parts, so it needs --format parquet and -o FOLDER/")
 	} else if p.shard.N > 0 && p.snapshot == "" {

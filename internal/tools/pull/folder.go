@@ -418,13 +418,6 @@ func (f *folderRun) publish(ctx context.Context, tables []ready) (whole bool, _ 
 	m := f.manifest
 	manifest := manifestOf(tables, m.Shard, func(t ready) any { return t.entry })
 	sharded := m.Shard.N > 1
-	for _, table := range f.tableNames() {
-		if sharded {
-			if err := signIn(f.dir, table, m.Shard, manifest.SnapshotTS); err != nil {
-				return false, err
-			}
-		}
-	}
 	p, err := f.plan(ctx, tables)
 	if err != nil && sharded && m.finishPublishing(ctx, f.dir) == nil { // another shard may have been halfway
 		p, err = f.plan(ctx, tables)
@@ -433,14 +426,12 @@ func (f *folderRun) publish(ctx context.Context, tables []ready) (whole bool, _ 
 		return false, err
 	}
 	old, _ := readManifest(m.paths.target) // without one, the parts' names decide
-	found := turnout{f.dir, old, m.Shard, manifest.SnapshotTS, p.Parts}
-	if wait, err := found.mustWait(); err != nil {
-		return false, err
-	} else if wait {
-		m.Notify(fmt.Sprintf("shard %s has come, and stays hidden: %s keeps the copy that it has until the other shards have been pulled into it", m.Shard, f.dir))
+	found := turnout{f.dir, old, m.Shard, m.OwnFolder, manifest.SnapshotTS, p.Parts}
+	if !found.mayShow() {
+		m.Notify(fmt.Sprintf("shard %s has come, and stays hidden until the other shards have been pulled into %s. If they go elsewhere, run it again with --own-folder", m.Shard, f.dir))
 		return false, nil
 	}
-	if sharded && found.isOfAll() {
+	if sharded && found.isWhole() {
 		manifest.Shard = noShard
 	}
 	if p.Manifest, err = encodeManifest(manifest); err != nil {
@@ -451,11 +442,6 @@ func (f *folderRun) publish(ctx context.Context, tables []ready) (whole bool, _ 
 	}
 	if err := m.publish(ctx, f.dir, p); err != nil {
 		return false, err
-	}
-	for _, s := range p.Parts {
-		_ = forgetSignIns(f.dir, s.Table, func(instant client.Timestamp) bool { // a leftover is of a copy that is gone, or that the manifest says is of all
-			return !sharded || instant < manifest.SnapshotTS || instant == manifest.SnapshotTS && manifest.Shard == noShard
-		})
 	}
 	return found.isWhole(), nil
 }

@@ -19,18 +19,13 @@ type partsFolder struct {
 }
 
 // partName is narrow, because pull removes the files that it matches.
-var partName = regexp.MustCompile(`^part-(\d{7,})-(\d+)-[0-9a-f]{8}\.parquet$`)
+var partName = regexp.MustCompile(`^part-\d{7,}-(\d+)-[0-9a-f]{8}\.parquet$`)
 
 func isPartName(name string) bool { return partName.MatchString(name) }
 
-// numberOfPart counts from 0. Like instantOfPart, it gives the greatest value for a number that is too long.
-func numberOfPart(name string) int {
-	number, _ := strconv.Atoi(partName.ReplaceAllString(name, "$1"))
-	return number
-}
-
+// instantOfPart gives the greatest value for a number that is too long.
 func instantOfPart(name string) client.Timestamp {
-	instant, _ := strconv.ParseUint(partName.ReplaceAllString(name, "$2"), 10, 64)
+	instant, _ := strconv.ParseUint(partName.ReplaceAllString(name, "$1"), 10, 64)
 	return client.Timestamp(instant)
 }
 

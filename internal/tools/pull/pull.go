@@ -55,6 +55,8 @@ type Job struct {
 	Changes *ChangesFile
 	// Shard confines a pull of [Parts] to some of them.
 	Shard client.Shard
+	// OwnFolder says that the other shards go elsewhere, so that the folder is to show this one's parts without them.
+	OwnFolder bool
 	// SkipSHA256 leaves out the copy's hashes, so that the result has none and the cluster is left none.
 	SkipSHA256 bool
 

@@ -14,19 +14,14 @@ type partsSwap struct {
 	// Changes names all the new parts if they are changes, for the folder's record.
 	Changes []string `json:"changes,omitempty"`
 
-	missing int                       // how many parts have not come
-	rolls   map[client.Timestamp]roll // who had signed in before those were counted
+	missing int // how many parts have not come
 }
 
 // swapTo returns the step that takes a folder from what it has now to a manifest's parts.
 func swapTo(dir, table string, parts []client.ManifestPart, own client.Shard) (partsSwap, error) {
 	folder := partsIn(dir, table)
-	rolls, err := rollsOf(dir, table)
-	if err != nil {
-		return partsSwap{}, err
-	}
 	shown, err := folder.shown() // before the count, so that if another shard has begun to remove these, all fresh parts are found
-	s := partsSwap{Table: table, Stale: slices.DeleteFunc(shown, namedIn(parts)), rolls: rolls}
+	s := partsSwap{Table: table, Stale: slices.DeleteFunc(shown, namedIn(parts))}
 	for i, p := range parts {
 		switch has := folder.has(p); {
 		case !has && own.Has(i):
@@ -38,16 +33,6 @@ func swapTo(dir, table string, parts []client.ManifestPart, own client.Shard) (p
 		s.Fresh = append(s.Fresh, p)
 	}
 	return s, err
-}
-
-func (s partsSwap) removesWholeTable(old folderListing) bool {
-	for i, name := range s.Stale {
-		if numberOfPart(name) != i {
-			return false
-		}
-	}
-	// No shard has two parts in a row. A single part counts as the whole table unless the manifest says that there are more.
-	return len(s.Stale) > 1 || len(s.Stale) == 1 && len(listingOf(old, s.Table).Parts) <= 1
 }
 
 func (s partsSwap) isConfined() bool {
