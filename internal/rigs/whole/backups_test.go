@@ -233,7 +233,11 @@ func TestABackupHasTheColumnsOfItsInstantAndAReplacedTableKeepsItsOwn(t *testing
 		alter(`{"add_columns":[{"name":"before","type":"bool"}]}`)
 		b.must(b.take("n", client.Shard{I: 1, N: 2}))
 		alter(`{"drop_columns":["n"],"add_columns":[{"name":"after","type":"bool"}]}`)
-		b.must(b.take("n", client.Shard{I: 2, N: 2}), b.restore(ownTables, client.Shard{}))
+		b.must(b.take("n", client.Shard{I: 2, N: 2}))
+		c.mustFail("a restore", b.restore(ownTables, client.Shard{}), `lacks the columns ["after"]`)
+		nulling := ownTables
+		nulling.NullMissing = true
+		b.must(b.restore(nulling, client.Shard{}))
 		b.want("", strings.ReplaceAll(b.rows, `"n":0`, `"before":null,"after":null`))
 
 		b.must(b.Client.DeleteTable(b.ctx, "notes"), os.Remove(b.Dir+"/keys.json"), b.restore(backup.Choice{Tables: []string{"notes"}, NoKeys: true}, client.Shard{}))

@@ -238,6 +238,11 @@ func (m *mixture) restoreAs(shard client.Shard) {
 	}
 	from, choice := m.backups[m.Rand.IntN(len(m.backups))], backup.Choice{Tables: []string{"beside", mixedTable}, Replace: true}
 	next, revives := m.table.restored(m.step, from.modelTable)
+	if len(m.table.counts) > 0 && slices.ContainsFunc(m.table.columns, func(c modelColumn) bool { return from.column(c.name).name == "" }) {
+		err := m.untilSure(func() error { _, err := backup.Restore(m.ctx, m.job(from.name, shard), choice); return err })
+		m.mustFail("a restore that lacks a column", err, "--null-missing")
+		choice.NullMissing = true
+	}
 	if revives {
 		err := m.untilSure(func() error { _, err := backup.Restore(m.ctx, m.job(from.name, shard), choice); return err })
 		m.wantCode("a restore of another column's values", err, client.ConditionFailed)

@@ -26,6 +26,26 @@ func TestARestoreThatIsRunAgainDoesWhatItIsAskedNow(t *testing.T) {
 	})
 }
 
+func TestARestoreErasesNoColumnUnasked(t *testing.T) {
+	Run(t, Options{Storage: 1}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		b := c.toBackUp(t)
+		defer b.Client.Close()
+		addTo := func(table string) error {
+			return c.Storage[0].Change("PATCH", "/v1/tables/"+table, `{"add_columns":[{"name":"added","type":"int64"}]}`, nil)
+		}
+		b.must(b.take("", client.Shard{}), addTo("empty"), b.restore(ownTables, client.Shard{})) // it has nothing to lose
+		b.must(b.restore(ownTables, client.Shard{I: 1, N: 2}), addTo("notes"))
+		for _, shard := range []client.Shard{{}, {I: 2, N: 2}} {
+			c.mustFail("a restore", b.restore(ownTables, shard), `lacks the columns ["added"] of table "notes"`)
+		}
+		nulling := ownTables
+		nulling.NullMissing = true
+		b.must(b.restore(nulling, client.Shard{}))
+		b.want("", strings.ReplaceAll(b.rows, "}\n", `,"added":null}`+"\n"))
+	})
+}
+
 func TestTheLastShardOfARestoreNamesThoseWhoseWorkWasLost(t *testing.T) {
 	Run(t, Options{Storage: 1}, func(c *Cluster) {
 		c.Clients.Rest(true)

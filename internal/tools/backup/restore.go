@@ -20,6 +20,8 @@ type Choice struct {
 	NoKeys  bool // leaves out the API keys and the signing key, and does not read their file
 	// ReviveColumns lets a dropped column's values into a later column of its name.
 	ReviveColumns bool
+	// NullMissing lets it erase the values of columns that the backup lacks.
+	NullMissing bool
 	// DiscardWrites lets it replace tables that have been written to since its first run began.
 	DiscardWrites bool
 }
@@ -80,7 +82,14 @@ func (r *restoring) run(ctx context.Context) (finished bool, err error) {
 	if err != nil || len(spans) == 0 && len(r.backup.Tables) > 0 { // the other shards may have finished, and it must not begin anew
 		return false, err
 	}
+	if err := r.checkTablesKeepValues(ctx); err != nil {
+		return false, err
+	}
 	if err := r.begin(ctx); err != nil {
+		return false, err
+	}
+	if err := r.checkLoadsKeepValues(ctx); err != nil {
+		r.leave(ctx)
 		return false, err
 	}
 	// A load that has ended may have been finished by another shard, which the next call tells.
@@ -106,7 +115,7 @@ func (r *restoring) run(ctx context.Context) (finished bool, err error) {
 	return err == nil, err
 }
 
-// leave follows a failure to send. The cluster keeps the parts for the next run, unless they are in the way of its tables' exports.
+// leave follows a failure once the loads have begun. The cluster keeps the parts for the next run, unless they are in the way of its tables' exports.
 func (r *restoring) leave(ctx context.Context) {
 	patient, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveGrace)
 	defer cancel()

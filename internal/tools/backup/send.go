@@ -62,7 +62,7 @@ func (r *restoring) send(ctx context.Context, spans []span) error {
 	}
 	dropped := make([][]string, len(r.backup.Tables))
 	for i, t := range r.backup.Tables {
-		dropped[i] = droppedColumns(t.Definition, r.restore.Loads[i].Definition)
+		dropped[i] = columnsOnlyIn(t.Definition, r.restore.Loads[i].Definition)
 		if dropped[i] != nil {
 			r.Notify(fmt.Sprintf("table %q no longer has the columns %q, so their values are left out", t.Definition.Name, dropped[i]))
 		}
@@ -77,9 +77,9 @@ func (r *restoring) send(ctx context.Context, spans []span) error {
 	return r.Client.SendParts(ctx, r.restore.Loads[0].Load, parts, func(i int) { progress.add(spans[i].Bytes) })
 }
 
-func droppedColumns(was, now client.Table) (names []string) {
-	for _, column := range was.Columns {
-		if !slices.ContainsFunc(now.Columns, func(c client.Column) bool { return c.Name == column.Name }) {
+func columnsOnlyIn(table, other client.Table) (names []string) {
+	for _, column := range table.Columns {
+		if !slices.ContainsFunc(other.Columns, func(c client.Column) bool { return c.Name == column.Name }) {
 			names = append(names, column.Name)
 		}
 	}

@@ -18,7 +18,8 @@ If it is stopped, run it again, and it sends only what the cluster lacks. It wri
 A cluster that has never had a table also gets the keys, grants, schedules and signing key.
 It keeps its own keys where the names are the same, as "admin" usually is.
 
-A table that is replaced keeps its present columns, grants and schedules. Columns are matched by name.
+A table that is replaced keeps its present columns, grants and schedules. Columns are matched by name,
+and if it has rows, a column that the backup lacks needs --null-missing.
 
 Several machines share a restore with --shard, and the last of them finishes it.
 Each needs backup.json, keys.json and its own parts.`,
@@ -33,6 +34,7 @@ Each needs backup.json, keys.json and its own parts.`,
 	cmd.Flags().BoolVar(&choice.Replace, "replace", false, "replace the rows of tables that exist")
 	cmd.Flags().BoolVar(&choice.DiscardWrites, "discard-writes", false, "with --replace, go on even if the tables are written to meanwhile, and lose those writes")
 	cmd.Flags().BoolVar(&choice.ReviveColumns, "revive-columns", false, "with --replace, give a column that was dropped and added again the backup's values of that name")
+	cmd.Flags().BoolVar(&choice.NullMissing, "null-missing", false, "with --replace, make columns that the backup lacks null, which erases their values in the table")
 	cmd.Flags().BoolVar(&choice.NoKeys, "no-keys", false, "leave out the API keys and the signing key, as for a test cluster; keys.json is then not needed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if cmd.Flags().Changed("tables") && len(choice.Tables) == 0 {

@@ -23,15 +23,15 @@ var errWouldEraseNewRow = errors.New("a row leaves out a column, which would era
 // mayErase reports whether the table may have values that the user has not agreed to lose to a missing column.
 func (j *job) mayErase(ctx context.Context, def client.Table) bool {
 	nullable := func(c schema.Column) bool { return c.Nullable }
-	return !j.opts.NullMissing && slices.ContainsFunc(def.Columns, nullable) && !j.isEmpty(ctx, def.Name)
+	return !j.opts.NullMissing && slices.ContainsFunc(def.Columns, nullable) && !IsEmpty(ctx, j.cluster, def.Name)
 }
 
-// isEmpty reports whether the table is known to have no rows.
-func (j *job) isEmpty(ctx context.Context, table string) bool {
+// IsEmpty reports whether the table is known to have no rows.
+func IsEmpty(ctx context.Context, cluster Cluster, table string) bool {
 	ctx, cancel := context.WithTimeout(ctx, lookTime)
 	defer cancel()
 	for req := (client.ScanRequest{Table: table, Limit: 1}); ; {
-		page, err := j.cluster.Scan(ctx, req)
+		page, err := cluster.Scan(ctx, req)
 		switch {
 		case err != nil || len(page.Rows) > 0:
 			return false
