@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	leastRenewals = 3
 	// abandonTimeout bounds the deletion of an export that only this package knows of. One that misses it ends by its idle limit.
 	abandonTimeout = 10 * time.Second
+	// answerGrace is how long a cancelled renewal waits to hear which export it must delete.
+	answerGrace = 5 * time.Second
 	// anyDelay is the longest that a request may allow a snapshot to be late.
 	anyDelay = 10 * 365 * 24 * time.Hour
 )
@@ -65,10 +68,10 @@ func (e Export) SameBytes(other Export) bool {
 func (c *Client) RenewalOf(req ExportRequest) Renewal {
 	return func(ctx context.Context, ended Export, cause error) (Export, error) {
 		req.Snapshot, req.Since, req.Wait = ended.Snapshot, ended.Since, 0
-		next, err := c.CreateExport(ctx, req)
+		next, err := c.createOwnExport(ctx, req)
 		if CodeOf(err) == SnapshotLate { // the first export accepted that
 			req.MaxLateSeconds = new(anyDelay.Seconds())
-			next, err = c.CreateExport(ctx, req)
+			next, err = c.createOwnExport(ctx, req)
 		}
 		if err == nil && next.State != "active" {
 			err = base.Expired(base.EndReason(next.Reason))
@@ -84,6 +87,22 @@ func (c *Client) RenewalOf(req ExportRequest) Renewal {
 		}
 		return Export{}, fmt.Errorf("%w, and no new export can take its place: %s", cause, err.Error())
 	}
+}
+
+// createOwnExport is [Client.CreateExport] for an export that no caller could find and delete. So it waits a little for the id even once ctx has ended.
+func (c *Client) createOwnExport(ctx context.Context, req ExportRequest) (Export, error) {
+	if ctx.Err() != nil {
+		return Export{}, context.Cause(ctx)
+	}
+	patient, cancel := wait.Outlasting(ctx, answerGrace)
+	defer cancel()
+	export, err := c.StartExport(patient, NewIdempotencyKey(), req)
+	if ctx.Err() != nil {
+		return export, context.Cause(ctx)
+	} else if err != nil {
+		return export, err
+	}
+	return c.AwaitExport(ctx, export, nil)
 }
 
 // request returns a request for the export's bytes, with the default limits.

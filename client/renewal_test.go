@@ -1,12 +1,16 @@
 package client_test
 
 import (
+	"context"
+	"errors"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/fakecluster"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -20,6 +24,43 @@ func TestRenewalsThatBringNothingComeToAnEnd(t *testing.T) {
 				allowed = patience.Allows(base.Expired(reason))
 			}
 			must.Equal(t, "the renewals of exports that end each minute by "+string(reason), renewals, want)
+		})
+	}
+}
+
+func TestARenewalThatIsCancelledLeavesNoExport(t *testing.T) {
+	for _, when := range []string{"before the request", "before the answer", "while the cluster is silent"} {
+		fakecluster.Simulate(t, func(t *testing.T) {
+			cluster := fakecluster.New(t, 1)
+			c, req := cluster.Client(t, client.Config{}), client.ExportRequest{Table: "ledger", Format: "ndjson"}
+			ended := must.Get(c.CreateExport(t.Context(), req))
+			cluster.Expire(base.EndLease)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			if when == "before the request" {
+				cancel()
+			}
+			cluster.SetFault(func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+				if when != "while the cluster is silent" {
+					serve(w, r)
+				}
+				cancel() // any answer is still in the server's buffer
+				time.Sleep(100 * time.Millisecond)
+				if when == "while the cluster is silent" {
+					time.Sleep(time.Minute)
+				}
+			})
+			began := time.Now()
+			_, err := c.RenewalOf(req)(ctx, ended, base.Expired(base.EndLease))
+			if took := time.Since(began); !errors.Is(err, context.Canceled) || took > 6*time.Second {
+				t.Errorf("%s, it gave %v after %v", when, err, took)
+			}
+			time.Sleep(2 * time.Minute)
+			for _, export := range cluster.Exports() {
+				if export.State == "active" {
+					t.Errorf("%s, it left export %s", when, export.ID)
+				}
+			}
 		})
 	}
 }

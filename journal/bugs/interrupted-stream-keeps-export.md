@@ -11,3 +11,9 @@
 **Test.** A case of `pull.TestAFailedStreamEndsWithTheMarker`.
 
 **Cost.** Ctrl-C takes up to 5 s longer while the cluster is silent or refuses the export.
+
+## The same while renewing
+
+A download whose export has ended asks for another, and that request was cancelled with the download. So the Go client's downloads, streams and single Parquet files could each leave an export whose id nobody had heard.
+All of them renew through `RenewalOf`, whose request now outlasts the cancellation by up to 5 s in the same way. It then deletes the export. Other files and folders save the request's key first, so their next run finds the export.
+`client.TestARenewalThatIsCancelledLeavesNoExport` fails without the fix. If the cluster takes over 5 s to answer, the export still ends only when idle.
