@@ -9,7 +9,7 @@ A limit that comes from one of our own formats or bounds is a choice, and is not
 | Argument | Case | Verdict | Now |
 |---|---|---|---|
 | A | A failed `pull -o -`, behind a filter that picks rows | It holds. | In the fault model |
-| A | The same behind `iconv`, before DuckDB | It does not cover this. | filter-loses-marker |
+| A | The same behind `iconv`, before DuckDB | It does not cover this. | Fixed |
 | B | Strays with no address of the real cluster | It holds. | In the fault model |
 | C | A witness has lost every mark, but has its rows | It fails for the marked test. | witness-unheard |
 | C | A witness returns after 128 restarts | The bound is our choice. | witness-unheard |
@@ -36,7 +36,27 @@ We cut a CSV of 30,000 rows at ten places, added an imitation of the part of the
 | 3 MiB | 1 |
 | 40 MiB | 0 |
 
-So the case is not forced. A longer marker would be one more special case, for one reader's buffer, and was not built. The case had no test, and now has `e2e.TestAFailedStreamFailsDuckDBBehindIconv`, which is expected to fail.
+So the case is not forced. But a longer marker would be one more special case, for one reader's buffer.
+
+**The fix: the marker's valid text must fit no dialect.** DuckDB guesses the delimiter and the quote, and can find a pair under which bad quotes and wrong numbers of fields are data. But a dialect has only one line end.
+So the marker now has `\r`, `\r\n` and `\n` on both sides of a quote, before its bad bytes. We gave DuckDB 1.5.1 an empty stream, and 36 streams of four shapes with 3, 300 and 30,000 rows, cut at random or at their ends. Each had an imitation of the marker's valid text.
+
+| Marker | Streams that DuckDB took, of 37 |
+|---|--:|
+| As it was | 25 |
+| With zero bytes | 25 |
+| With 3 MiB of spaces | 0, but 1 of 10 above |
+| With mixed line ends before the spaces | 0 |
+| **With mixed line ends after them** | **0** |
+
+The real marker has 20 more bytes. `pull.TestDuckDBRefusesTheMarkersValidTextWhereverAStreamWasCut` tries it at 36 cuts, of which DuckDB took 18 before, and `e2e.TestAFailedStreamFailsDuckDBBehindIconv` tries the whole pipeline.
+This rests on DuckDB's default of strict parsing. A reader that is told to skip bad rows takes any marker, and a filter that evens out line ends removes this part of it.
+
+**A second cause lay beside it.** A stream was written in portions that end after the first *byte* of a row. If a row began with `€` and `pull` was killed there, `iconv` stopped at that half of a character.
+It passed on neither that nor the marker, and its output was exactly a smaller table, for any reader. Portions now end only between characters, which `pull.TestNoWriteEndsInsideACharacter` checks.
+
+**A filter that fails by itself is forced,** as in `--exec 'iconv -t LATIN1 | psql'`. We gave `iconv` four rows, the third with a euro sign, and `cmp` found its output equal to a whole table of the first two.
+So `psql` sees the same bytes and the same end in both histories, and nothing that `pull` writes can reach it. Only stopping `psql` would help, and [the guard that did so](exec.md) could not reach every reader. `pull` fails, and the manual's recipes commit after `&&`.
 
 ## B. Strays
 

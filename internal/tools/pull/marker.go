@@ -35,7 +35,9 @@ const (
 	// The quote stands inside a field, or closes one too early. The last two lines cannot both have the right number of fields.
 	// They come twice, so that they stand outside quotes once, even for a reader to which any quote opens or closes a field.
 	csvBadLines = "\"x\n,x\n,,x\n" + "\"x\n,x\n,,x\n"
-	// The same with the byte 0xff, which is not UTF-8, for a reader that guesses a dialect to fit. They come last,
+	// The same with every kind of line end. A reader that guesses a dialect can find one in which the lines above fit, but a dialect has only one line end.
+	csvBadEnds = "\"x\r,x\r\n,,x\n" + "\"x\r,x\r\n,,x\n"
+	// The same with the byte 0xff, which is not UTF-8, for a reader that also takes any line end. They come last,
 	// since grep drops such lines and iconv stops at them.
 	csvBadBytes    = "\"\xff\n,\xff\n,,\xff\n" + "\"\xff\n,\xff\n,,\xff\n"
 	csvMarkerStart = `tidemark pull failed: "this stream is incomplete"`
@@ -50,7 +52,7 @@ const (
 var (
 	padding = strings.Repeat(" ", csvPadding)
 	// csvMarkerEnd gives the row that was cut more fields than any table has, on either side of a quote.
-	csvMarkerEnd  = tooManyFields + `"` + tooManyFields + csvBadLines + csvBadBytes
+	csvMarkerEnd  = tooManyFields + `"` + tooManyFields + csvBadLines + csvBadEnds + csvBadBytes
 	tooManyFields = strings.Repeat(",", schema.MaxColumns) + "x"
 )
 

@@ -2,12 +2,13 @@ package pull
 
 // A process that is killed while it waits for its reader leaves a long write cut at any byte. A short write to a pipe is made whole or
 // not at all. So a stream is written in short portions, each of which ends where the guard's marker works, and where a reader fails without it.
+// None ends inside a character, since a filter such as iconv would stop there, and pass on neither that nor the marker.
 
 import (
 	"bytes"
 	"fmt"
 	"io"
-	"slices"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -22,13 +23,13 @@ const (
 	blockTextBytes = atomicBytes - 3
 )
 
-// withholder takes whole rows, and holds back all but the first byte of the last one. Each of its writes has at most
-// limit bytes, and ends after the first byte of a row unless the row is longer than that.
+// withholder takes whole rows, and holds back all but the first character of the last one. Each of its writes has at most
+// limit bytes, and ends after the first character of a row unless the row is longer than that.
 type withholder struct {
 	w      io.Writer
 	format base.Format
 	limit  int
-	ready  []byte // ends after the first byte of a row
+	ready  []byte // ends after the first character of a row
 	held   []byte // the rest of that row
 }
 
@@ -39,12 +40,13 @@ func (h *withholder) Write(rows []byte) (int, error) {
 		if length == 0 {
 			length = len(rows) - at
 		}
-		if len(h.ready)+len(rest) >= h.limit {
+		_, first := utf8.DecodeRune(rows[at : at+length])
+		if len(h.ready)+len(rest)+first > h.limit {
 			if err := h.pass(); err != nil {
 				return 0, err
 			}
 		}
-		h.ready, rest = append(append(h.ready, rest...), rows[at]), rows[at+1:at+length]
+		h.ready, rest = append(append(h.ready, rest...), rows[at:at+first]...), rows[at+first:at+length]
 		at += length
 	}
 	h.held = append(h.held[:0], rest...)
@@ -54,13 +56,28 @@ func (h *withholder) Write(rows []byte) (int, error) {
 func (h *withholder) pass() error {
 	ready := h.ready
 	h.ready = h.ready[:0]
-	for portion := range slices.Chunk(ready, h.limit) {
-		if _, err := h.w.Write(portion); err != nil {
+	for len(ready) > 0 {
+		n := wholeCharacters(ready, h.limit)
+		if _, err := h.w.Write(ready[:n]); err != nil {
 			h.held = nil // nothing may follow a gap
 			return err
 		}
+		ready = ready[n:]
 	}
 	return nil
+}
+
+// wholeCharacters returns the length of the longest start of text that has at most limit bytes, and cuts no character.
+func wholeCharacters(text []byte, limit int) int {
+	if len(text) <= limit {
+		return len(text)
+	}
+	for n := limit; n > max(0, limit-utf8.UTFMax); n-- {
+		if utf8.RuneStart(text[n]) {
+			return n
+		}
+	}
+	return limit
 }
 
 // flush passes on what has been held back.

@@ -9,10 +9,12 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -182,6 +184,53 @@ func TestRowsOfAnyLengthPassInShortPortions(t *testing.T) {
 	must.Get(rows.Write([]byte(text)))
 	must.Do(rows.flush())
 	must.Equal(t, "the text", got, text+text)
+}
+
+func TestNoWriteEndsInsideACharacter(t *testing.T) {
+	var text, got string
+	for length := range 12 {
+		text += strings.Repeat("€", length) + "é😀\n"
+	}
+	for limit := utf8.UTFMax; limit < 20; limit++ {
+		got = ""
+		rows := &withholder{format: base.CSV, limit: limit, w: base.WriterFunc(func(b []byte) (int, error) {
+			got += string(b)
+			if len(b) > limit || !utf8.Valid(b) {
+				t.Errorf("with a limit of %d, a write has %q", limit, b)
+			}
+			return len(b), nil
+		})}
+		must.Get(rows.Write([]byte(text)))
+		must.Do(rows.flush())
+		must.Equal(t, "the text", got, text)
+	}
+}
+
+// A filter that converts text passes on only the marker's start.
+func TestDuckDBRefusesTheMarkersValidTextWhereverAStreamWasCut(t *testing.T) {
+	if _, err := exec.LookPath("duckdb"); err != nil || os.Getenv("TIDEMARK_LONG_TESTS") == "" {
+		t.Skip("it needs duckdb and TIDEMARK_LONG_TESTS")
+	}
+	t.Parallel()
+	takes := func(text string) bool {
+		duckdb := exec.CommandContext(t.Context(), "duckdb", "-c", "FROM read_csv('/dev/stdin')")
+		duckdb.Stdin = strings.NewReader(text)
+		return duckdb.Run() == nil
+	}
+	marker, _, _ := strings.Cut(Job{Request: client.ExportRequest{Format: "csv"}}.markerFor(nil).text, "\xff")
+	for header, row := range map[string]string{"id\n": "17\n", "id,name\n": "17,ann\n", "id,note\n": "17,\"a,\r\n\"\"b\"\"\"\n"} {
+		for _, rows := range []int{0, 3, 30_000} { // DuckDB guesses the dialect from the first 20,480
+			whole := header + strings.Repeat(row, rows)
+			if !takes(whole) {
+				t.Fatalf("DuckDB refuses %d whole rows of %q", rows, row)
+			}
+			for _, cut := range []int{0, 1, len(row) / 2, len(row) - 1} {
+				if takes(whole + row[:cut] + marker) {
+					t.Errorf("DuckDB takes %d rows, %q and the marker", rows, row[:cut])
+				}
+			}
+		}
+	}
 }
 
 func TestAWholeStream(t *testing.T) {

@@ -1,12 +1,8 @@
 package e2e
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/quarrytide/tidemark/internal/rigs/known"
-)
-
-// iconv stops at the marker's bad bytes, and DuckDB guesses a dialect that fits the text before those.
+// iconv stops at the marker's bad bytes, so DuckDB must find no dialect that fits the text before those.
 func TestAFailedStreamFailsDuckDBBehindIconv(t *testing.T) {
 	t.Parallel()
 	needTool(t, "duckdb")
@@ -21,10 +17,7 @@ func TestAFailedStreamFailsDuckDBBehindIconv(t *testing.T) {
 	if !takes("t", iconv) || takes("missing", "cat") {
 		t.Fatal("DuckDB refuses a whole stream, or takes a failed one with no filter")
 	}
-	known.Bug(t, "filter-loses-marker", func() error {
-		if takes("missing", iconv) {
-			return known.Broken("DuckDB takes the output of a pull that failed")
-		}
-		return nil
-	})
+	if takes("missing", iconv) {
+		t.Error("DuckDB takes the output of a pull that failed")
+	}
 }
