@@ -61,7 +61,9 @@ type Config struct {
 	TLS *tls.Config
 	// DialContext opens connections. Nil dials TCP.
 	DialContext func(ctx context.Context, network, addr string) (net.Conn, error)
-	// Transport, if set, carries every request, and TLS and DialContext are not used.
+	// WireBytes, if set, has every byte that its connections send or receive added to it.
+	WireBytes *atomic.Int64
+	// Transport, if set, carries every request, and TLS, DialContext and WireBytes are not used.
 	Transport http.RoundTripper
 }
 
@@ -145,9 +147,30 @@ func newTransport(cfg Config) *http.Transport {
 	}
 	t.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := dial(ctx, network, addr)
-		return rawconn.CloseIfUnanswered(conn, deadLinkTime), err
+		conn = rawconn.CloseIfUnanswered(conn, deadLinkTime)
+		if err == nil && cfg.WireBytes != nil {
+			conn = countedConn{conn, cfg.WireBytes}
+		}
+		return conn, err
 	}
 	return t
+}
+
+type countedConn struct {
+	net.Conn
+	bytes *atomic.Int64
+}
+
+func (c countedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.bytes.Add(int64(n))
+	return n, err
+}
+
+func (c countedConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.bytes.Add(int64(n))
+	return n, err
 }
 
 func bearer(key string) []string { return []string{"Bearer " + key} }

@@ -198,7 +198,7 @@ func (r *run) packChanges(ctx context.Context, text *changesText, compare func()
 	}
 	from := base.ContextReader(ctx, io.NewSectionReader(scratch, 0, text.export.Bytes))
 	if r.Container == Parquet {
-		rows, err := newParquetWriter(stored, text.export, 0)
+		rows, err := Job{}.newParquetWriter(stored, text.export, 0)
 		if err != nil {
 			return err
 		}

@@ -36,7 +36,7 @@ type claim struct {
 func newClaim(p paths) (*claim, error) {
 	c := &claim{paths: p, token: rand.Text()[:8], lock: flock.New(p.lock)}
 	if c.lockedOut() {
-		return nil, fmt.Errorf("another tidemark pull is writing %s", p.target)
+		return nil, inUseError(p.target)
 	}
 	last, _ := os.ReadFile(p.owner) // if it cannot be read, the write says why
 	if err := os.WriteFile(p.owner, []byte(c.token), 0o666); err != nil {
@@ -48,6 +48,11 @@ func newClaim(p paths) (*claim, error) {
 	}
 	return c, nil
 }
+
+// inUseError is a target that another run is known to be writing.
+type inUseError string
+
+func (e inUseError) Error() string { return "another tidemark pull is writing " + string(e) }
 
 // lockedOut takes the lock, unless another run is known to hold it. A file system without locks keeps nobody out.
 func (c *claim) lockedOut() bool {

@@ -85,13 +85,7 @@ func (c Command) run(ctx context.Context, shell []string, input *os.File, contai
 	defer opens.close()
 	accessed := watchAccess(input)
 
-	process := exec.CommandContext(ctx, shell[0], slices.Concat(shell[1:], []string{"-c", "--", c.Script})...)
-	process.Stdin, process.Stdout, process.Stderr = input, c.Stdout, c.Stderr
-	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
-	if err := process.Start(); err != nil {
-		return fmt.Errorf("the command did not start: %w", err)
-	}
-	if err := awaitExit(ctx, process); err != nil {
+	if err := c.execute(ctx, shell, input, nil); err != nil {
 		return err
 	}
 
@@ -103,6 +97,22 @@ func (c Command) run(ctx context.Context, shell []string, input *os.File, contai
 		return errors.New("the command ended before it had read the whole export; if it needs only the size or the end, put 'cat |' before it")
 	}
 	return err
+}
+
+// Prepare finds a shell, and returns a function that runs the command with no input, and with some more variables. That fails if any stage does.
+func (c Command) Prepare(ctx context.Context) (run func(ctx context.Context, env []string) error, _ error) {
+	shell, err := findStrictShell(ctx, shells)
+	return func(ctx context.Context, env []string) error { return c.execute(ctx, shell, nil, env) }, err
+}
+
+func (c Command) execute(ctx context.Context, shell []string, input io.Reader, env []string) error {
+	process := exec.CommandContext(ctx, shell[0], slices.Concat(shell[1:], []string{"-c", "--", c.Script})...)
+	process.Stdin, process.Stdout, process.Stderr, process.Env = input, c.Stdout, c.Stderr, append(os.Environ(), env...)
+	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
+	if err := process.Start(); err != nil {
+		return fmt.Errorf("the command did not start: %w", err)
+	}
+	return awaitExit(ctx, process)
 }
 
 // watchAccess returns a function that reports whether a file has been read or mapped since. It says no where the file system keeps no access times.

@@ -125,6 +125,8 @@ func (j Job) FileName() string {
 	switch j.Container {
 	case Parts:
 		return j.Request.Table + "/"
+	case Parquet:
+		return j.Request.Table + ".parquet"
 	case Zstd:
 		return j.Request.Table + "." + j.Request.Format + ".zst"
 	}

@@ -12,12 +12,16 @@ import (
 const exportLabel, snapshotLabel = "tidemark.export_id", "tidemark.snapshot_ts"
 
 // newParquetWriter goes on after the first size bytes of a file.
-func newParquetWriter(w io.Writer, export client.Export, size int64) (*parquetfile.Writer, error) {
+func (j Job) newParquetWriter(w io.Writer, export client.Export, size int64) (*parquetfile.Writer, error) {
 	if export.Schema == nil {
 		return nil, fmt.Errorf("export %s does not describe its columns", export.ID)
 	}
 	labels := map[string]string{exportLabel: export.ID, snapshotLabel: export.SnapshotTS.String()}
-	return parquetfile.NewWriter(w, parquetfile.Export{Table: *export.Schema, Rows: export.Rows, Bytes: export.Bytes, Labels: labels}, size)
+	table := *export.Schema
+	if j.UUIDsAsText {
+		table = parquetfile.WithUUIDsAsText(table)
+	}
+	return parquetfile.NewWriter(w, parquetfile.Export{Table: table, Rows: export.Rows, Bytes: export.Bytes, Labels: labels}, size)
 }
 
 // asParquet returns a stream as a file with its size, if it is a file that ends as Parquet does. An export ends with a line feed.

@@ -163,8 +163,10 @@ func (p *part) receive(ctx context.Context) (err error) {
 			_, err = w.Write(headOf(p.transfer.export, p.transfer.Request.Since != "").Bytes())
 		}
 	case Parquet:
-		p.packer, err = newParquetWriter(w, p.transfer.export, p.content.Size)
-		p.transfer.renew = p.renew
+		p.packer, err = p.run.newParquetWriter(w, p.transfer.export, p.content.Size)
+		if !p.run.lent {
+			p.transfer.renew = p.renew
+		}
 	default:
 		return p.transfer.run(ctx, p.store)
 	}

@@ -57,6 +57,8 @@ type Job struct {
 	Shard client.Shard
 	// OwnFolder says that the other shards go elsewhere, so that the folder is to show this one's parts without them.
 	OwnFolder bool
+	// UUIDsAsText has a [Parquet] file hold a uuid as a string, since Spark refuses a file with Parquet's own type.
+	UUIDsAsText bool
 	// SkipSHA256 leaves out the copy's hashes, so that the result has none and the cluster is left none.
 	SkipSHA256 bool
 
@@ -69,6 +71,7 @@ type Job struct {
 	Where     Where
 
 	partial  bool                                      // it has put only some shards of a copy in place
+	lent     bool                                      // its export is the caller's to renew and to end
 	wire     *atomic.Int64                             // counts for one run
 	openFile func(path string, flag int) (file, error) // nil but in tests
 }

@@ -32,4 +32,4 @@ func findStrictShell(ctx context.Context, candidates [][]string) ([]string, erro
 	return nil, cmp.Or(context.Cause(ctx), errNoStrictShell)
 }
 
-var errNoStrictShell = errors.New("--exec needs a shell with pipefail, or a failed filter would go unnoticed: install bash, or pull with -o FILE and then run the command")
+var errNoStrictShell = errors.New("a command needs a shell with pipefail, or a failed filter would go unnoticed: install bash, or write the copy to a file and then run the command")

@@ -184,7 +184,7 @@ func (s *stream) compress(w io.Writer, head zstdfile.Head, writeText func(w io.W
 
 // writeParquet leaves out the footer after a failure, and nothing takes such a file for a table.
 func (s *stream) writeParquet(ctx context.Context, w io.Writer, export client.Export) error {
-	rows, err := newParquetWriter(w, export, 0)
+	rows, err := s.newParquetWriter(w, export, 0)
 	if err != nil {
 		return err
 	}

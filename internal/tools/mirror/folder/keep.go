@@ -1,0 +1,75 @@
+package folder
+
+// A sync has made a folder in copies/ only if that has a manifest which gives the folder's own name, and it has made only the files that this lists.
+// So a copy that somebody has renamed or duplicated stays, and so does anything that has been put into one.
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"syscall"
+
+	"github.com/quarrytide/tidemark/client"
+)
+
+// A copy's name has its instant, without the colons that Hadoop's paths cannot have, and some random letters.
+const nameTime = "20060102T150405Z"
+
+var copyName = regexp.MustCompile(`^\d{8}T\d{6}Z-[A-Z2-7]{8}$`)
+
+// manifestOf returns the manifest of a copy that a sync has made under that name.
+func (t *Target) manifestOf(name string) (Manifest, error) {
+	m, err := readManifest(t.copyDir(name))
+	if err == nil && m.Name != name {
+		return Manifest{}, fmt.Errorf("%s is of another copy", t.copyDir(name)+client.ManifestName)
+	}
+	return m, err
+}
+
+// needless returns the copies that are not among the last to have been current, by name.
+func (t *Target) needless() (map[string]Manifest, error) {
+	entries, err := os.ReadDir(t.dir + copiesDir)
+	found := map[string]Manifest{}
+	for _, entry := range entries {
+		if name := entry.Name(); entry.IsDir() && copyName.MatchString(name) {
+			found[name], _ = t.manifestOf(name) // without one it lists nothing, and goes only if it is empty
+		}
+	}
+	name := t.name
+	for range min(t.options.Keep, len(found)) {
+		previous := found[name].Previous
+		delete(found, name)
+		name = previous
+	}
+	return found, err
+}
+
+// remove takes the manifest last, so that the next run can finish after a kill.
+func (t *Target) remove(name string, m Manifest) error {
+	root, err := os.OpenRoot(t.copyDir(name)) // a link may have taken the place of a table's folder
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for _, e := range m.Tables {
+		err = errors.Join(err, unlessKept(root.Remove(e.File)))
+		if table := path.Dir(e.File); table != "." {
+			err = errors.Join(err, unlessKept(root.Remove(table)))
+		}
+	}
+	if err == nil && m.Name != "" {
+		err = root.Remove(client.ManifestName)
+	}
+	return errors.Join(err, unlessKept(os.Remove(t.copyDir(name))))
+}
+
+// unlessKept drops the error of removing what is gone already, or a folder that has somebody else's files.
+func unlessKept(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTEMPTY) || errors.Is(err, syscall.EEXIST) {
+		return nil
+	}
+	return err
+}

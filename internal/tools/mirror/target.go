@@ -1,0 +1,107 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/pull"
+)
+
+// Target is a place that holds a copy of some tables. A [Job] calls Open, then the other methods one at a time, and then Close.
+// After an error that is [ErrUnreachable] or [ErrInUse] it may begin again with Open.
+type Target interface {
+	// Format names the text that the target takes: "csv" or "ndjson".
+	Format() string
+	// Open keeps other syncs out until Close. It returns the copy that the target holds, or the zero value, and the last memo.
+	Open(ctx context.Context) (Copy, Memo, error)
+	// Note replaces the memo durably. Readers do not see it.
+	Note(ctx context.Context, memo Memo) error
+	// Intact reports whether the copy that Open returned is still as it was published, and in the form that is wanted now.
+	Intact(ctx context.Context) (bool, error)
+	// Take replaces the target's copy by the order's, in one step, and returns the copy that it then holds.
+	// That may be the earlier one if the order is of the present, and every row has proved to be the same.
+	// The caller keeps the exports alive, and ends them.
+	Take(ctx context.Context, order *Order) (Copy, error)
+	// Settle removes what the copy that the target holds has made needless, and returns variables for the command of --then, as NAME=value.
+	// It is called at the end of every run that succeeds, whether or not that has published anything.
+	Settle(ctx context.Context) (env []string, err error)
+	Close() error
+}
+
+// A target's errors wrap these.
+var (
+	// ErrUnfit says that the target cannot take a table as that now is, and that only a person can change that.
+	ErrUnfit = errors.New("the target cannot take the copy")
+	// ErrUnreachable says that the target may answer later.
+	ErrUnreachable = errors.New("the target cannot be reached")
+	// ErrInUse says that another sync has the target open.
+	ErrInUse = errors.New("another tidemark sync is writing the target")
+)
+
+// Copy describes some tables at one instant. A target stores it with them.
+type Copy struct {
+	// ID tells it from every other copy, even of the same instant.
+	ID           string           `json:"copy,omitempty"`
+	SnapshotTS   client.Timestamp `json:"snapshot_ts,string"`
+	SnapshotTime time.Time        `json:"snapshot_time,omitzero"`
+	Snapshot     string           `json:"snapshot,omitempty"`
+	LateSeconds  float64          `json:"late_s,omitzero"`
+	Tables       []Table          `json:"tables"`
+}
+
+// Table describes one table of a copy. Bytes and Checksum are its export's.
+type Table struct {
+	Table    string        `json:"table"`
+	Rows     int64         `json:"rows"`
+	Bytes    int64         `json:"bytes"`
+	Checksum string        `json:"checksum"`
+	Schema   *client.Table `json:"schema,omitempty"`
+}
+
+func copyOf(id string, exports []client.Export) Copy {
+	first := exports[0]
+	c := Copy{ID: id, SnapshotTS: first.SnapshotTS, SnapshotTime: first.SnapshotTime, Snapshot: first.Snapshot, LateSeconds: first.LateSeconds}
+	for _, e := range exports {
+		c.Tables = append(c.Tables, Table{e.Table, e.Rows, e.Bytes, e.Checksum, e.Schema})
+	}
+	return c
+}
+
+// has reports whether the copy has a table of some instant. The instant is needed, since a checksum misses changes that cancel,
+// and so is the rest, since a grant can change.
+func (c Copy) has(instant client.Timestamp, table Table) bool {
+	return c.SnapshotTS == instant && slices.ContainsFunc(c.Tables, func(t Table) bool { return reflect.DeepEqual(t, table) })
+}
+
+func (c Copy) sameAs(other Copy) bool {
+	return len(c.Tables) == len(other.Tables) && !slices.ContainsFunc(other.Tables, func(t Table) bool { return !c.has(other.SnapshotTS, t) })
+}
+
+// Memo is what one run leaves for the next. A target only stores it, as JSON.
+type Memo struct {
+	// Key is the idempotency key of the last request for exports, and the ID of the copy that they make. It is empty once they have been ended.
+	Key      string                 `json:"idempotency_key,omitempty"`
+	Requests []client.ExportRequest `json:"requests,omitempty"`
+	Exports  []string               `json:"exports,omitempty"`
+	// ThenAfter, unless it is nil, says that the command of --then is owed once the target holds a copy with any other ID.
+	ThenAfter *string `json:"then_after,omitempty"`
+}
+
+// Order is a copy that a target is to take.
+type Order struct {
+	// Copy describes it, and Held the one that it replaces.
+	Copy, Held Copy
+	// Exports are active, and in the order of Copy.Tables.
+	Exports []client.Export
+	// Jobs has one for each export, with its client, request, limit and callbacks. The target adds the container and the base.
+	Jobs []pull.Job
+	// Sums may be filled in by the target, for each export, so that the cluster's record of the delivery has its SHA-256.
+	Sums []pull.Sums
+}
+
+// Holds reports whether the target was given that table of the order before. It must still check that it has not been altered since.
+func (o *Order) Holds(i int) bool { return o.Held.has(o.Copy.SnapshotTS, o.Copy.Tables[i]) }
