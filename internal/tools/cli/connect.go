@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,6 +29,8 @@ type clientFlags struct {
 
 	retryFlag *pflag.Flag
 	stderr    func() io.Writer
+	tryingFor string                                 // in words, if retryFor does not say it
+	wire      *atomic.Int64                          // optional
 	onRetry   func(err error, wait time.Duration)    // optional
 	onStall   func(err error, stalled time.Duration) // optional
 }
@@ -104,10 +107,11 @@ func (f *clientFlags) retryReporter() func(error, time.Duration) {
 // config returns what the flags and the environment say. The key may be empty.
 func (f *clientFlags) config() (client.Config, error) {
 	cfg := client.Config{
-		Key:      strings.TrimSpace(cmp.Or(f.key, os.Getenv("TIDEMARK_KEY"))),
-		RetryFor: f.retryFor,
-		OnRetry:  f.retryReporter(),
-		OnStall:  f.onStall,
+		Key:       strings.TrimSpace(cmp.Or(f.key, os.Getenv("TIDEMARK_KEY"))),
+		RetryFor:  f.retryFor,
+		OnRetry:   f.retryReporter(),
+		OnStall:   f.onStall,
+		WireBytes: f.wire,
 	}
 	if f.retryFor == client.DefaultRetryFor && !f.retryFlag.Changed {
 		cfg.RetryFor = 0 // the client's default is longer while the cluster is at work

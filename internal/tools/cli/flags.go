@@ -73,15 +73,21 @@ type exportFlags struct {
 func (f *exportFlags) addExportFlags(cmd *cobra.Command, formats ...string) {
 	f.formats = formats
 	f.addSliceFlags(cmd)
+	f.addInstantFlags(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&f.format, "format", "", "one of "+strings.Join(formats, ", "))
-	flags.StringVar(&f.snapshot, "snapshot", "", "export the snapshot with this `name`, or that schedule's latest, instead of the present")
 	flags.StringVar(&f.since, "since", "", "export only the changes from the earlier snapshot with this `name` to --snapshot; a first column, _op, says upsert or delete")
+	flags.Var(&f.budget, "storage-budget", "end the export if it holds more old versions than this, such as 50GB")
+}
+
+// addInstantFlags adds the flags that apply to any table.
+func (f *exportFlags) addInstantFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.format, "format", "", "one of "+strings.Join(f.formats, ", "))
+	flags.StringVar(&f.snapshot, "snapshot", "", "export the snapshot with this `name`, or that schedule's latest, instead of the present")
 	flags.DurationVar(&f.maxLate, "max-late", 0, "accept a scheduled snapshot that was taken up to this long after its time (default 5s)")
 	flags.DurationVar(&f.lease, "lease", 0, "hold the snapshot for at most this long (default 8h, or the key's limit if that is less)")
 	flags.DurationVar(&f.idle, "idle", 0, "end the export after this long without a download (default 30m)")
-	flags.Var(&f.budget, "storage-budget", "end the export if it holds more old versions than this, such as 50GB")
-	_ = cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(formats, cobra.ShellCompDirectiveNoFileComp))
+	_ = cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(f.formats, cobra.ShellCompDirectiveNoFileComp))
 }
 
 // request returns all of a request but its conditions.

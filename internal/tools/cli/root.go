@@ -24,6 +24,11 @@ const (
 	exitFailure = 1
 	exitUsage   = 2
 	exitExpired = 3
+	// These are only for sync.
+	exitDeadline = 4
+	exitTooOld   = 5
+	exitRefused  = 6
+	exitUnfit    = 7
 )
 
 func newRootCommand() *cobra.Command {
@@ -32,7 +37,7 @@ func newRootCommand() *cobra.Command {
 		Short: "Download a huge, live table as it stood at one instant",
 		Long: `Tidemark stores live tables and exports them as they stood at one instant.
 
-Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired.`,
+Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired. Sync has more.`,
 		Example: `  tidemark demo
   tidemark pull ledger -o ledger.ndjson --url https://db1:7400 --key "$KEY"`,
 		Version:       version(),
@@ -48,6 +53,7 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired.`,
 		newRestoreCommand(),
 		newNodeCommand(),
 		newPullCommand(),
+		newSyncCommand(),
 		newVerifyCommand(),
 		newPublicKeyCommand(),
 		newInitCommand(),
@@ -99,6 +105,16 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if _, began := errors.AsType[pullError](err); cmd.Name() == "pull" && !began {
 		spoilStream(ctx, args, stdout)
 	}
+	code := explain(ctx, cmd, err, started)
+	if cmd.Name() == "sync" {
+		printSyncError(stdout, args, code, err)
+	}
+	return code
+}
+
+// explain prints a command's error, and returns its exit code.
+func explain(ctx context.Context, cmd *cobra.Command, err error, started bool) int {
+	stderr := cmd.ErrOrStderr()
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		fmt.Fprintln(stderr, "tidemark: interrupted")
 		return exitFailure
@@ -107,6 +123,10 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if _, usage := errors.AsType[usageError](err); usage || !started {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
 		return exitUsage
+	}
+	if failed, ok := errors.AsType[syncError](err); ok {
+		code, _ := failed.exit()
+		return code
 	}
 	if base.CodeOf(err) == base.SnapshotExpired {
 		return exitExpired

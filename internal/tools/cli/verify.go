@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/tools/cli/display"
+	"github.com/quarrytide/tidemark/internal/tools/mirror/folder"
 	"github.com/quarrytide/tidemark/internal/tools/pull"
 	"github.com/spf13/cobra"
 )
@@ -60,7 +61,7 @@ type expectation struct {
 func newVerifyCommand() *cobra.Command {
 	v := new(verifyCommand)
 	cmd := &cobra.Command{
-		Use:   "verify FILE (--export ID | --sha256 HEX | --checksum HEX) | verify FOLDER --public-key KEY | verify BACKUP",
+		Use:   "verify FILE (--export ID | --sha256 HEX | --checksum HEX) | verify FOLDER [--public-key KEY] | verify BACKUP",
 		Short: "Check that a file or a folder is a copy of an export, or a whole backup",
 		Long: `Verify reads an NDJSON or CSV copy, plain or compressed with zstd (- is stdin), and
 exits with 1 unless it is the export. A Parquet file from pull counts as the NDJSON that its
@@ -73,7 +74,7 @@ The checksum by itself misses reordered lines, and about one in ten thousand swa
 With --public-key, it checks a folder of Parquet parts against its manifest.json, and that against
 the cluster's signature. That needs no cluster. It fails if a part is missing, altered or added.
 
-A folder that backup wrote needs no flag, and no cluster.`,
+A folder that sync or backup wrote needs no flag, and no cluster.`,
 		Example: `  tidemark verify ledger.ndjson --export "$ID"
   tidemark verify ledger.parquet --sha256 "$(jq -r .sha256 pull.json)"
   tidemark verify ledger.csv.zst --checksum 017d8c2a41e09b3f --bytes 12800000000
@@ -99,6 +100,9 @@ A folder that backup wrote needs no flag, and no cluster.`,
 }
 
 func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
+	if dir, synced := folder.Find(args[0]); synced {
+		return v.runOnSynced(cmd, args[0], dir)
+	}
 	if info, err := os.Stat(args[0]); cmd.Flags().Changed("public-key") || err == nil && info.IsDir() {
 		return v.runOnFolder(cmd, args[0])
 	}
