@@ -100,11 +100,12 @@ func (r *run) resume(ctx context.Context, latest *client.Snapshot) ([]client.Exp
 		return nil, nil
 	}
 	tables, err := r.tablesOf(ctx, latest)
-	if err != nil || !reflect.DeepEqual(r.memo.Requests, r.requestsFor(tables)) {
+	wanted := reflect.DeepEqual(r.memo.Requests, r.requestsFor(tables))
+	if err != nil || !wanted && r.memo.Exports != nil { // without their IDs, only asking can find the exports to end them
 		return nil, err
 	}
 	exports, err := r.ask(ctx)
-	if isRefusal(err) {
+	if isRefusal(err) || err == nil && !wanted {
 		return nil, nil
 	} else if err != nil {
 		return nil, err

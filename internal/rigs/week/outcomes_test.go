@@ -1,0 +1,149 @@
+package week
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func TestEachFailureHasItsExitCodeAndLeavesTheEarlierCopy(t *testing.T) {
+	b := newBooks(t, 40)
+	b.snapshot("gone")
+	must.Do(b.admin.DeleteSnapshot(t.Context(), "gone"))
+	want := b.snapshot("monday")
+	b.sync(0, "books", "--snapshot", "monday")
+	b.trade()
+	b.schedule("yearly", "@yearly", time.Hour)
+	for _, c := range []struct {
+		exit       int
+		code, args string
+	}{
+		{1, "snapshot_not_found", "books --snapshot never"},
+		{2, "usage", "books --zstd"},
+		{2, "usage", "books --keep 0"},
+		{2, "usage", "books --deadline 25:00"},
+		{2, "usage", "books --format xml"},
+		{2, "usage", "books --snapshot="},
+		{2, "usage", "books --unknown"},
+		{2, "usage", "books accounts accounts"},
+		{2, "usage", "ftp://user:secret@host/books"},
+		{2, "usage", ""},
+		{3, "snapshot_expired", "books --snapshot gone"},
+		{4, "deadline_passed", "books --snapshot yearly --deadline 1s"},
+		{5, "snapshot_too_old", "books --snapshot yearly --deadline 3s --max-age 1h"},
+		{5, "snapshot_too_old", "books --snapshot monday --max-age 1ms --deadline 1h"},
+		{6, "unauthorized", "books --key tm_wrong"},
+		{6, "forbidden", "books rates"},
+	} {
+		o := b.sync(c.exit, strings.Fields(c.args)...)
+		if o.Error.Code != c.code || strings.Contains(o.stderr+o.Error.Message, "secret") {
+			t.Errorf("%s: %+v", c.args, o)
+		}
+	}
+	b.holds(want)
+	must.Equal(t, "the exports that are left", len(b.activeExports()), 0)
+	must.Equal(t, "the files", b.shell("ls"), "books\n")
+}
+
+func TestACommandThatFailsIsRunAgain(t *testing.T) {
+	b := newBooks(t, 40)
+	must.Equal(t, "the error", b.sync(1, "books", "--then", "false | cat").Error.Code, "then_failed")
+	b.holds(b.view())
+	b.sync(0, "books")
+	o := b.sync(0, "books", "--then", "echo hello")
+	must.Equal(t, "it ran on a copy that was up to date", o.UpToDate && o.RanThen && o.stderr == "hello\n", true)
+	must.Equal(t, "it ran once more", b.sync(0, "books", "--then", "false").RanThen, false)
+}
+
+// schedule makes one that has accounts, and a table that the partner may not take.
+func (r *rig) schedule(name, cron string, lease time.Duration) {
+	must.Get(r.admin.CreateSchedule(r.t.Context(), client.ScheduleRequest{Name: name, Cron: cron, Tables: []string{"accounts", "rates"}, LeaseSeconds: new(lease.Seconds())}))
+}
+
+func (r *rig) awaitSnapshotAfter(name string) (newer string) {
+	await(r.t, "a snapshot", func() bool {
+		newer = must.Get(r.admin.Schedules(r.t.Context()))[0].LastSnapshot
+		return newer > name
+	})
+	return newer
+}
+
+func TestASyncWaitsForASchedulesSnapshotAndTakesItsTables(t *testing.T) {
+	b := newBooks(t, 40)
+	b.schedule("nightly", "@every 12s", time.Hour)
+	args := []string{"books", "--snapshot", "nightly", "--max-late", "1m"}
+	first := b.sync(0, args...)
+	b.holds(view{"accounts": b.view()["accounts"]})
+
+	time.Sleep(4 * time.Second)
+	b.trade()
+	if o := b.sync(0, append(args, "--max-age", "4s", "--deadline", "5m")...); o.Snapshot <= first.Snapshot {
+		t.Fatalf("it took %s after %s", o.Snapshot, first.Snapshot)
+	}
+	must.Equal(t, "the exports that are left", len(b.activeExports()), 0)
+}
+
+func TestARerunPrefersANewerSnapshotToItsProgress(t *testing.T) {
+	b := newBooks(t, 4000)
+	b.schedule("nightly", "@every 3s", time.Hour)
+	args := []string{"books", "--snapshot", "nightly", "--max-late", "1m"}
+	b.awaitSnapshotAfter("")
+	b.link.failAfter(100_000)
+	stale := b.start(args...)
+	await(t, "the link to fail", b.link.isDown)
+	stale.kill()
+	b.link.mend()
+	b.trade()
+	b.awaitSnapshotAfter(b.awaitSnapshotAfter(b.awaitSnapshotAfter("")))
+	b.sync(0, args...)
+	b.holds(view{"accounts": b.view()["accounts"]})
+	must.Equal(t, "the exports that are left", len(b.activeExports()), 0)
+}
+
+func TestProgressOutlastsADeadlineAndAnOutageThatEndsTheExports(t *testing.T) {
+	b := newBooks(t, 30_000)
+	want := b.snapshot("monday")
+	// The rate leaves time for the pieces that have arrived to be stored.
+	args := []string{"accounts", "--snapshot", "monday", "--idle", "2s", "--limit-rate", "1MB"}
+	whole := b.sync(0, append([]string{"other"}, args...)...).WireBytes
+	args = append([]string{"books"}, args...)
+	before, _ := b.link.totals()
+
+	b.link.failAfter(whole * 4 / 10)
+	b.sync(4, append(args, "--deadline", "4s")...)
+	b.link.failAfter(whole * 3 / 10)
+	outlasting := b.start(args...)
+	await(t, "the link to fail", b.link.isDown)
+	await(t, "the export to end", func() bool { return len(b.activeExports()) == 0 })
+	b.link.mend()
+	outlasting.ends(0)
+	b.holds(view{"accounts": want["accounts"]})
+	if after, _ := b.link.totals(); after-before > whole*16/10 {
+		t.Errorf("the link carried %d bytes for a copy of %d", after-before, whole)
+	}
+}
+
+func TestAnInstantThatEndsIsReplacedUnlessItsExportWasDeleted(t *testing.T) {
+	b := newBooks(t, 4000)
+	b.link.failAfter(100_000)
+	outlasting := b.start("books", "--idle", "2s")
+	await(t, "the link to fail", b.link.isDown)
+	await(t, "the exports to end", func() bool { return len(b.activeExports()) == 0 })
+	b.trade()
+	b.link.mend()
+	outlasting.ends(0)
+	b.holds(b.view())
+
+	b.link.failAfter(100_000)
+	stopped := b.start("other")
+	await(t, "the link to fail", b.link.isDown)
+	for _, id := range b.activeExports() {
+		must.Do(b.admin.DeleteExport(t.Context(), id))
+	}
+	b.link.mend()
+	stopped.ends(3)
+	b.sync(0, "other")
+}
