@@ -42,6 +42,11 @@ func (c *Client) Schedules(ctx context.Context) ([]Schedule, error) {
 	return list.Schedules, err
 }
 
+// Schedule describes one schedule. A partner sees only its own tables in it, and gets [NotFound] if it has none of those.
+func (c *Client) Schedule(ctx context.Context, name string) (Schedule, error) {
+	return get[Schedule](ctx, c, "/v1/schedules/"+url.PathEscape(name), "")
+}
+
 // DeleteSchedule stops a schedule. The snapshots that it has taken live on under their own names.
 func (c *Client) DeleteSchedule(ctx context.Context, name string) error {
 	return c.remove(ctx, "/v1/schedules/"+url.PathEscape(name))

@@ -990,6 +990,12 @@ paths:
 
   /v1/schedules/{name}:
     parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      operationId: getSchedule
+      summary: Describe a schedule, with the tables that the key may use (admin, partner)
+      responses:
+        "200": {$ref: "#/components/responses/Schedule"}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteSchedule
       summary: Stop a schedule; its snapshots live on (admin)

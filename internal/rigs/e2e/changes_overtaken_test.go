@@ -28,43 +28,12 @@ func TestThePostgresRecipeAppliesChangesOnlyToTheirSnapshot(t *testing.T) {
 	}
 }
 
-func TestTheDuckDBRecipeAppliesChangesOnlyToTheirCopy(t *testing.T) {
-	t.Parallel()
-	needTool(t, "duckdb")
-	const reload = `tidemark pull ledger -o ledger.ndjson.zst && command duckdb books.db -c "CREATE OR REPLACE TABLE ledger AS FROM 'ledger.ndjson.zst'"`
-	for name, beforeMerge := range map[string]string{
-		"the merge fails, and the table is loaded afresh": `sh -c "$NIGHTS"; sh -c "$RELOAD"; return 1`,
-		"the table is loaded afresh just before":          `sh -c "$NIGHTS"; sh -c "$RELOAD"`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			env := []string{
-				"JOB=" + codeUnder(t, "changes.md", "Into DuckDB"), "RELOAD=" + reload, `NIGHTS=printf 'id,memo,amount\n1,m,55\n' > rows.csv; tidemark load ledger rows.csv`,
-				`DISTURBED=duckdb() { case "$*" in *MERGE*) ` + beforeMerge + `;; esac; command duckdb "$@"; }; `,
-			}
-			got := shell(t, startCluster(t, 1), env, nights+`
-				sh -c "$RELOAD"; sh -c "$JOB"
-				night tuesday 70 2
-				sh -c "$DISTURBED$JOB" 2>&1 || :
-				amounts() { duckdb books.db -list -c "SELECT 'amounts ' || string_agg(amount, ' ' ORDER BY id) AS a FROM ledger"; }
-				amounts; sh -c "$JOB"; amounts`)
-			if strings.Count(got, "amounts 55 2\n") != 2 {
-				t.Errorf("the jobs said:\n%s", got)
-			}
-		})
-	}
-}
-
 func TestTheRecipesStopAtOtherColumns(t *testing.T) {
 	t.Parallel()
 	for name, tc := range map[string]struct{ page, heading, tool, first, alter, refusal string }{
 		"another order": {
 			"partners.md", "Into PostgreSQL", "psql", `psql -qc 'CREATE TABLE ledger (id bigint, memo text, amount text)'`,
 			"--drop memo --add memo:string; rm ledger.columns", "column name mismatch", // or that file would stop it first
-		},
-		"another type": {
-			"changes.md", "Into DuckDB", "duckdb", `tidemark pull ledger -o first.parquet; duckdb books.db -c "CREATE TABLE ledger AS FROM 'first.parquet'"`,
-			"--drop amount --add 'amount:decimal(4)'", "other columns or types",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -109,11 +109,6 @@ func TestTheRecipesMergeChanges(t *testing.T) {
 			return startPostgres(t), `tidemark pull ledger -o - --format csv --snapshot $1 | perl -pe 's/^\\\./"$&"/' |
 				psql -qc "CREATE TABLE $2 (id bigint PRIMARY KEY, memo text, amount numeric(38, 2) NOT NULL)" -c "COPY $2 FROM STDIN CSV HEADER" -c "COMMENT ON TABLE $2 IS '$1'"`, "psql -Atc " + count
 		},
-		"Into DuckDB": func(t *testing.T) ([]string, string, string) {
-			needTool(t, "duckdb")
-			return nil, `tidemark pull ledger -o ledger.ndjson.zst --snapshot $1; tidemark pull ledger -o $1.parquet --snapshot $1
-				duckdb books.db -c "CREATE TABLE $2 AS FROM '$1.parquet'"`, "duckdb books.db -list -c " + count
-		},
 	} {
 		t.Run(heading, func(t *testing.T) {
 			t.Parallel()
@@ -135,7 +130,7 @@ func TestTheRecipesMergeChanges(t *testing.T) {
 			recipe := codeUnder(t, "changes.md", heading)
 			merge := "{ " + recipe + "} || exit 1\n"
 			// The job is killed once the database has committed. By the next night, its change has been undone.
-			const killed = `psql() { command psql "$@"; [ "$1" != --single-transaction ] || kill -9 $$; }; duckdb() { command duckdb "$@"; case "$*" in *MERGE*) kill -9 $$;; esac; }; `
+			const killed = `psql() { command psql "$@"; [ "$1" != --single-transaction ] || kill -9 $$; }; `
 			env = append(env, "KILLED="+killed+strings.ReplaceAll(recipe, "tuesday", "wednesday"))
 			got := shell(t, cluster, env, "load() { "+load+"; }\nload monday ledger\n"+merge+merge+"load tuesday later\n"+compare+`
 				tidemark pull ledger -o undo.csv

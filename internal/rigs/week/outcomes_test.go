@@ -1,6 +1,7 @@
 package week
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ func TestEachFailureHasItsExitCodeAndLeavesTheEarlierCopy(t *testing.T) {
 	want := b.snapshot("monday")
 	b.sync(0, "books", "--snapshot", "monday")
 	b.trade()
-	b.schedule("yearly", "@yearly", time.Hour)
+	b.schedule("yearly", fmt.Sprintf("0 0 1 %d *", (time.Now().Month()+6)%12+1))
 	for _, c := range []struct {
 		exit       int
 		code, args string
@@ -33,7 +34,7 @@ func TestEachFailureHasItsExitCodeAndLeavesTheEarlierCopy(t *testing.T) {
 		{2, "usage", ""},
 		{3, "snapshot_expired", "books --snapshot gone"},
 		{4, "deadline_passed", "books --snapshot yearly --deadline 1s"},
-		{5, "snapshot_too_old", "books --snapshot yearly --deadline 3s --max-age 1h"},
+		{5, "snapshot_too_old", "books --snapshot yearly --deadline 1h --max-age 1h"},
 		{5, "snapshot_too_old", "books --snapshot monday --max-age 1ms --deadline 1h"},
 		{6, "unauthorized", "books --key tm_wrong"},
 		{6, "forbidden", "books rates"},
@@ -59,8 +60,8 @@ func TestACommandThatFailsIsRunAgain(t *testing.T) {
 }
 
 // schedule makes one that has accounts, and a table that the partner may not take.
-func (r *rig) schedule(name, cron string, lease time.Duration) {
-	must.Get(r.admin.CreateSchedule(r.t.Context(), client.ScheduleRequest{Name: name, Cron: cron, Tables: []string{"accounts", "rates"}, LeaseSeconds: new(lease.Seconds())}))
+func (r *rig) schedule(name, cron string) {
+	must.Get(r.admin.CreateSchedule(r.t.Context(), client.ScheduleRequest{Name: name, Cron: cron, Tables: []string{"accounts", "rates"}}))
 }
 
 func (r *rig) awaitSnapshotAfter(name string) (newer string) {
@@ -73,7 +74,7 @@ func (r *rig) awaitSnapshotAfter(name string) (newer string) {
 
 func TestASyncWaitsForASchedulesSnapshotAndTakesItsTables(t *testing.T) {
 	b := newBooks(t, 40)
-	b.schedule("nightly", "@every 12s", time.Hour)
+	b.schedule("nightly", "@every 12s")
 	args := []string{"books", "--snapshot", "nightly", "--max-late", "1m"}
 	first := b.sync(0, args...)
 	b.holds(view{"accounts": b.view()["accounts"]})
@@ -86,9 +87,45 @@ func TestASyncWaitsForASchedulesSnapshotAndTakesItsTables(t *testing.T) {
 	must.Equal(t, "the exports that are left", len(b.activeExports()), 0)
 }
 
+// soonAndSeldom returns an interval of over an hour, and its next time, which is some seconds away.
+func soonAndSeldom() (time.Time, time.Duration) {
+	for soon := time.Now().Add(10 * time.Second).Truncate(time.Second); ; soon = soon.Add(time.Second) {
+		for interval := time.Hour; interval < 100*time.Hour; interval += time.Second {
+			if soon.Truncate(interval).Equal(soon) {
+				return soon, interval
+			}
+		}
+	}
+}
+
+func TestATargetThatHoldsASchedulesLatestIsUpToDateAfterThatHasEnded(t *testing.T) {
+	b := newBooks(t, 40)
+	soon, interval := soonAndSeldom()
+	b.schedule("nightly", fmt.Sprint("@every ", interval))
+	taken := b.sync(0, "books", "--snapshot", "nightly@"+soon.In(time.FixedZone("", 3600)).Format(time.RFC3339), "--max-late", "1m").Snapshot
+	must.Do(b.admin.DeleteSnapshot(t.Context(), taken))
+	must.Equal(t, "by the schedule's name", b.sync(0, "books", "--snapshot", "nightly").UpToDate, true)
+	must.Equal(t, "by its own name", b.sync(0, "books", "--snapshot", taken).UpToDate, true)
+	b.sync(5, "books", "--snapshot", "nightly", "--max-age", "1ms")
+	b.sync(3, "books", "--snapshot", "nightly", "--format", "csv")
+	b.sync(3, "other", "--snapshot", "nightly")
+}
+
+func TestAPartnerSeesOnlyItsOwnTablesOfASchedule(t *testing.T) {
+	r := newRig(t, 1, 4)
+	r.schedule("nightly", "@yearly")
+	c := must.Get(client.New(client.Config{URLs: r.cluster.URLs(), Key: r.key}))
+	defer c.Close()
+	must.Equal(t, "its tables", must.Get(c.Schedule(t.Context(), "nightly")).Tables, []string{"accounts"})
+	must.Equal(t, "an admin's", must.Get(r.admin.Schedule(t.Context(), "nightly")).Tables, []string{"accounts", "rates"})
+	r.grant(false, "entries")
+	_, err := c.Schedule(t.Context(), "nightly")
+	must.Equal(t, "with none of its tables", client.CodeOf(err), client.NotFound)
+}
+
 func TestARerunPrefersANewerSnapshotToItsProgress(t *testing.T) {
 	b := newBooks(t, 4000)
-	b.schedule("nightly", "@every 3s", time.Hour)
+	b.schedule("nightly", "@every 3s")
 	args := []string{"books", "--snapshot", "nightly", "--max-late", "1m"}
 	b.awaitSnapshotAfter("")
 	b.link.failAfter(100_000)

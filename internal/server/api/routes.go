@@ -118,6 +118,7 @@ func (s *server) routes() []route {
 		{pattern: "DELETE /v1/snapshots/{name}", roles: admins, handle: s.deleteSnapshot},
 		{pattern: "POST /v1/schedules", roles: admins, handle: s.createSchedule},
 		{pattern: "GET /v1/schedules", roles: admins, handle: s.listSchedules},
+		{pattern: "GET /v1/schedules/{name}", roles: partners, handle: s.refreshed(s.getSchedule)},
 		{pattern: "DELETE /v1/schedules/{name}", roles: admins, handle: s.deleteSchedule},
 
 		{pattern: "POST /v1/keys", roles: admins, handle: s.createKey},

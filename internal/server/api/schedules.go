@@ -2,6 +2,8 @@ package api
 
 import (
 	"cmp"
+	"net/http"
+	"slices"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -52,6 +54,19 @@ func (s *server) listSchedules(c *call) error {
 		list = append(list, describeSchedule(schedule))
 	}
 	return replyList(s, c, "schedules", list)
+}
+
+// getSchedule leaves out the tables that the caller may not use.
+func (s *server) getSchedule(c *call) error {
+	name := c.r.PathValue("name")
+	if i := slices.IndexFunc(c.view.Schedules, func(s meta.Schedule) bool { return s.Name == name }); i >= 0 {
+		d := describeSchedule(c.view.Schedules[i])
+		d.Tables = slices.DeleteFunc(slices.Clone(d.Tables), func(table string) bool { return !c.key.MayUse(table) })
+		if len(d.Tables) > 0 {
+			return c.reply(http.StatusOK, d)
+		}
+	}
+	return base.Errorf(base.NotFound, "there is no schedule %.200q", name)
 }
 
 func (s *server) deleteSchedule(c *call) error {

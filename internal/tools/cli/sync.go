@@ -77,7 +77,7 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the snapshot expired, 4 the deadl
 	flags := cmd.Flags()
 	flags.BoolVar(&s.zstd, "zstd", false, "compress CSV or NDJSON")
 	flags.StringVar(&s.deadline, "deadline", "", "give up after this long, such as 4h, or at the next such local `time`, such as 06:00")
-	flags.DurationVar(&s.maxAge, "max-age", 0, "take no snapshot that is older than this; with --deadline, wait for a schedule's next")
+	flags.DurationVar(&s.maxAge, "max-age", 0, "take no snapshot that is older than this, but wait for one that is due")
 	flags.IntVar(&s.keep, "keep", 2, "how many copies a folder keeps, with the current one")
 	flags.BoolVar(&s.adopt, "adopt", false, "take the place of what no sync has made")
 	flags.StringVar(&s.then, "then", "", "a shell `command` to run once a new copy is in place")
@@ -93,7 +93,7 @@ func (s *syncCommand) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	job.Notify, s.onRetry = bar.Println, bar.Waiting
+	job.Notify, job.Waiting, s.onRetry = bar.Println, bar.Waiting, bar.Waiting
 	job.Progress = func(table string, done, total int64) { bar.TurnTo(table); bar.Set(done, total) }
 	job.Preparing = func(table string, done float64) { bar.TurnTo(table); bar.Preparing(done) }
 	summary := syncSummary{Target: withoutSecrets(args[0])}

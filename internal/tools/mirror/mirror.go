@@ -54,6 +54,7 @@ type Job struct {
 	// These are optional, and may be called for several tables at once.
 	Progress  func(table string, done, total int64)
 	Preparing func(table string, done float64)
+	Waiting   func(cause error, wait time.Duration)
 }
 
 // Result describes what the target holds after a job. It is also set if only the command has failed.
@@ -126,7 +127,8 @@ func (r *run) update(ctx context.Context) error {
 		}
 		r.pause = min(max(2*r.pause, firstPause), longestPause)
 		pause := r.pause
-		switch setback, ok := errors.AsType[setback](err); {
+		setback, ok := errors.AsType[setback](err)
+		switch {
 		case ok:
 			err, pause = setback.cause, min(max(setback.wait, firstPause), longestPause)
 		case errors.Is(err, ErrUnreachable), errors.Is(err, ErrInUse) && !r.Deadline.IsZero(): // without a deadline, cron's runs would pile up
@@ -134,7 +136,10 @@ func (r *run) update(ctx context.Context) error {
 		default:
 			return err
 		}
-		if r.obstacle == nil || client.CodeOf(r.obstacle) != client.CodeOf(err) {
+		if r.Waiting != nil {
+			r.Waiting(err, pause)
+		}
+		if !setback.expected && (r.obstacle == nil || client.CodeOf(r.obstacle) != client.CodeOf(err)) {
 			r.Notify(fmt.Sprintf("%v; trying again", err))
 		}
 		r.obstacle = err
@@ -148,6 +153,8 @@ func (r *run) update(ctx context.Context) error {
 type setback struct {
 	cause error
 	wait  time.Duration
+	// expected says that it is part of an ordinary night.
+	expected bool
 }
 
 func (s setback) Error() string { return s.cause.Error() }
@@ -157,7 +164,7 @@ func (r *run) try(ctx context.Context) error {
 		return err
 	}
 	exports, resumed, err := r.choose(ctx)
-	if err != nil {
+	if err != nil || exports == nil {
 		return err
 	}
 	r.obstacle = nil
