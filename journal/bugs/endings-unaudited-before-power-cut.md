@@ -14,7 +14,17 @@ Logging all ended exports at each start would need no file, but would miss all b
 
 **Test.** `whole.TestExportsThatEndJustBeforeAPowerCutAreAudited`. Without the fix, none of its 70 endings was logged, in four runs of four.
 
-## What is left
+## Exports that no node had saved
 
-An export is missed only if it begins, ends and is pushed out of the catalog by 64 later endings before any node has saved it, and then all nodes lose power. No fix was tried for that.
-`whole.TestExportsThatBeginAndEndJustBeforeAPowerCutAreAudited` makes 120 exports and deletes them at once, and is expected to fail. It lost endings by the third power cut in 21 runs of 21, and none in ten rounds without a cut.
+An export was still missed if it began, ended and was pushed out of the catalog by 64 later endings before any node had saved it, and all nodes then lost power.
+`whole.TestExportsThatBeginAndEndJustBeforeAPowerCutAreAudited` makes 120 exports and deletes them at once. It lost endings by the third power cut in 21 runs of 21, and none in ten rounds without a cut.
+
+**Fix.** The meta group already keeps every ended export for 35 days, as a delivery, and lists those newest first. So a node that starts reads that list down to the newest export that it had saved, and logs the endings that it does not know.
+It saves nothing until it has done so, or a second crash would move that mark past the gap. The test now passes all of its 20 cuts.
+
+A number on each ending would be exact, but needs a new format and an index. Saving before each answer would put a sync on every export. Neither was built.
+
+**Cost.** A start asks for one page of 100 deliveries, or more after a long stop. A node that returns now also logs the endings of the exports that began while it was away.
+If the newest exports had left the catalog before the last save, their lines are repeated.
+
+**Not covered.** A running node still learns of endings from its briefings, and a node that has never saved has no mark. We have seen no line lost in either way.

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -116,28 +115,25 @@ func TestExportsThatBeginAndEndJustBeforeAPowerCutAreAudited(t *testing.T) {
 	Run(t, Options{Storage: 3}, func(c *Cluster) {
 		c.Clients.Rest(true)
 		c.addCounterWithSnapshot()
-		known.Bug(t, "endings-unaudited-before-power-cut", func() error {
-			for cut := range 20 {
-				c.AwaitWhole()
-				time.Sleep(time.Duration(cut) * 130 * time.Millisecond)
-				leader := c.Oracle()
-				ids := c.exportMany(leader, 120, time.Now().Add(20*time.Second))
-				var deleting sync.WaitGroup
-				for _, id := range ids {
-					deleting.Go(func() { _ = leader.Call(http.MethodDelete, "/v1/exports/"+id, "", nil) }) // the power may go first
-				}
-				for e := (client.Export{State: "active"}); e.State == "active"; time.Sleep(time.Millisecond) {
-					c.check(leader.Call(http.MethodGet, "/v1/exports/"+ids[0], "", &e))
-				}
-				cutPower(0, c.Storage...)
-				deleting.Wait()
-				time.Sleep(20 * time.Second)
-				if missed := c.unaudited(ids); missed > 0 {
-					return known.Broken("after power cut %d, no node has logged the ending of %d exports", cut+1, missed)
-				}
+		for cut := range 20 {
+			c.AwaitWhole()
+			time.Sleep(time.Duration(cut) * 130 * time.Millisecond)
+			leader := c.Oracle()
+			ids := c.exportMany(leader, 120, time.Now().Add(20*time.Second))
+			var deleting sync.WaitGroup
+			for _, id := range ids {
+				deleting.Go(func() { _ = leader.Call(http.MethodDelete, "/v1/exports/"+id, "", nil) }) // the power may go first
 			}
-			return nil
-		})
+			for e := (client.Export{State: "active"}); e.State == "active"; time.Sleep(time.Millisecond) {
+				c.check(leader.Call(http.MethodGet, "/v1/exports/"+ids[0], "", &e))
+			}
+			cutPower(0, c.Storage...)
+			deleting.Wait()
+			time.Sleep(20 * time.Second)
+			if missed := c.unaudited(ids); missed > 0 {
+				c.Fatalf("after power cut %d, no node has logged the ending of %d exports", cut+1, missed)
+			}
+		}
 		c.Must(func(m *Machine) error { return m.Change(http.MethodDelete, "/v1/snapshots/s", "", nil) })
 	})
 }

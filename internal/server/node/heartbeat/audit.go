@@ -21,21 +21,36 @@ import (
 // auditPause is the time between two saves of what has been logged, and between two tries at looking an export up.
 const auditPause = time.Second
 
+// auditPage is how many deliveries a node asks for at once when it starts. After a short stop the first has all that it needs.
+const auditPage = 100
+
 // audit is what a node has logged of the exports' ends.
 type audit struct {
 	mu     sync.Mutex
 	logged folder.Endings         // nil until its first view, on a node that knows of nothing earlier
 	sought map[meta.ExportID]bool // those that have left the catalog, and are being looked up
+	// behind is set until the node has logged the ends of exports that began after its last save. Meanwhile it forgets and saves nothing.
+	behind bool
+}
+
+// forget drops an export whose end has been logged, and which the catalog no longer lists. It needs the lock.
+func (a *audit) forget(id meta.ExportID) {
+	if a.behind {
+		a.logged[id] = true
+	} else {
+		delete(a.logged, id)
+	}
 }
 
 // resumeAudit adds the exports in the node's own replica of the meta group to those that it had saved. Leases that ran out in an outage
 // may be ended before the node has its first view, but not before most voters have sent a heartbeat, and so have called this.
-func (s *Sender) resumeAudit() {
-	logged, err := s.cfg.Folder.Endings()
+// It returns what the node had saved, or nil.
+func (s *Sender) resumeAudit() (saved folder.Endings) {
+	saved, err := s.cfg.Folder.Endings()
 	if err != nil {
 		s.cfg.Logger.Warn("could not read which exports' ends were logged", "error", err)
 	}
-	recorded := logged != nil || err != nil
+	logged, recorded := maps.Clone(saved), saved != nil || err != nil
 	if r := s.cfg.Host.Replica(base.MetaRange); r != nil {
 		r.InspectUncommitted(func(m statemachine.Machine) {
 			if m, ok := m.(*meta.Machine); ok {
@@ -48,12 +63,46 @@ func (s *Sender) resumeAudit() {
 			}
 		})
 	}
-	s.audit.logged, s.audit.sought = logged, map[meta.ExportID]bool{}
+	s.audit.logged, s.audit.sought, s.audit.behind = logged, map[meta.ExportID]bool{}, saved != nil
+	return saved
+}
+
+// catchUpAudit logs the ends of exports that are newer than all that the node had saved. If every node has crashed, only their deliveries may tell of them.
+func (s *Sender) catchUpAudit(saved folder.Endings) {
+	var newestSaved base.Time
+	for query := (meta.DeliveryQuery{Limit: auditPage}); s.life.Err() == nil; {
+		page, err := s.cfg.Catalog.Deliveries(s.life, query)
+		if err != nil {
+			_ = wait.For(s.life, auditPause) // the loop looks at the context
+			continue
+		}
+		s.audit.mu.Lock()
+		for _, e := range page.Exports { // newest first
+			if _, has := saved[e.ID]; has {
+				newestSaved = max(newestSaved, e.Created)
+			}
+			if e.Created < newestSaved {
+				page.Next = ""
+				break
+			}
+			if _, known := s.audit.logged[e.ID]; !known {
+				s.logIfEnded(e)
+			}
+		}
+		s.audit.behind = page.Next != ""
+		s.audit.mu.Unlock()
+		if page.Next == "" {
+			return
+		}
+		query.After = page.Next
+	}
 }
 
 // saveAudit runs until the node stops. It has a goroutine to itself, since no heartbeat may wait for the disk.
-func (s *Sender) saveAudit() {
-	var saved folder.Endings
+func (s *Sender) saveAudit(saved folder.Endings) {
+	if saved != nil {
+		s.catchUpAudit(saved)
+	}
 	for wait.For(s.life, auditPause) == nil {
 		s.audit.mu.Lock()
 		logged := maps.Clone(s.audit.logged)
@@ -89,7 +138,7 @@ func (s *Sender) logEndings(old, view *meta.View) {
 		switch {
 		case view.Export(id) != nil || a.sought[id]:
 		case a.logged[id]:
-			delete(a.logged, id)
+			a.forget(id)
 		case old != nil && old.Export(id) != nil:
 			a.sought[id] = true
 			go s.logUnlisted(*old.Export(id))
@@ -98,6 +147,14 @@ func (s *Sender) logEndings(old, view *meta.View) {
 			go s.logUnlisted(meta.Export{ID: id})
 		}
 	}
+}
+
+// logIfEnded takes in an export that the node did not know of. It needs the audit's lock.
+func (s *Sender) logIfEnded(e meta.Export) {
+	if e.Ended != "" {
+		s.logEnding(e)
+	}
+	s.audit.logged[e.ID] = e.Ended != ""
 }
 
 // logUnlisted logs the end of an export that has left the catalog, with what the meta leader knows of it.
@@ -109,15 +166,20 @@ func (s *Sender) logUnlisted(e meta.Export) {
 		}
 		found, err = s.cfg.Catalog.LookupExport(s.life, e.ID, meta.ToPoll)
 	}
+	ended := err == nil && found.Ended != ""
 	switch {
-	case err == nil && found.Ended != "":
+	case ended:
 		s.logEnding(found)
 	case err != nil && e.TableName != "": // one that no view has shown may never have been committed
 		s.logEnding(e)
 	}
 	s.audit.mu.Lock()
 	defer s.audit.mu.Unlock()
-	delete(s.audit.logged, e.ID)
+	if ended {
+		s.audit.forget(e.ID)
+	} else {
+		delete(s.audit.logged, e.ID) // it may be newer than the view
+	}
 	delete(s.audit.sought, e.ID)
 }
 

@@ -98,8 +98,8 @@ const (
 
 // Run sends a heartbeat whenever one is due or wanted.
 func (s *Sender) Run() {
-	s.resumeAudit()
-	go s.saveAudit()
+	saved := s.resumeAudit()
+	go s.saveAudit(saved)
 	for {
 		answered := s.cfg.Directory.BeginHeartbeat()
 
