@@ -163,6 +163,23 @@ func TestProgressOutlastsADeadlineAndAnOutageThatEndsTheExports(t *testing.T) {
 	}
 }
 
+func TestAChangeOfTheKeyDuringARunIsFollowed(t *testing.T) {
+	b := newBooks(t, 4000)
+	b.snapshot("monday")
+	during := func(change func(), args ...string) *running {
+		b.link.failAfter(100_000)
+		s := b.start(args...)
+		await(t, "the link to fail", b.link.isDown)
+		change()
+		b.link.mend()
+		return s
+	}
+	during(func() { b.grant(true, "accounts", "rates") }, "books", "--snapshot", "monday").ends(0)
+	b.holds(b.view())
+	b.grant(false, "accounts", "entries")
+	during(func() { must.Do(b.admin.DeleteKey(t.Context(), partner)) }, "other").ends(6)
+}
+
 func TestAnInstantThatEndsIsReplacedUnlessItsExportWasDeleted(t *testing.T) {
 	b := newBooks(t, 4000)
 	b.link.failAfter(100_000)

@@ -35,6 +35,8 @@ var (
 	ErrThen     = errors.New("the new copy is in place, and the next sync will run --then again")
 )
 
+var errCancelled = base.Expired(base.EndReleased)
+
 // Job describes a sync. Client, Target and Notify are required.
 type Job struct {
 	Client *client.Client
@@ -79,6 +81,8 @@ type run struct {
 	lost     int // instants
 	pause    time.Duration
 	obstacle error // what it last waited for
+	// released is the copy whose exports were deleted in the last try, if any were.
+	released *Copy
 }
 
 // Run makes the target hold the job's tables.
@@ -170,7 +174,7 @@ func (r *run) try(ctx context.Context) error {
 	r.obstacle = nil
 	sums, err := r.deliver(ctx, exports)
 	if err != nil {
-		return r.afterFailure(ctx, exports[0], resumed, err)
+		return r.afterFailure(ctx, exports, resumed, err)
 	}
 	return r.endExports(context.WithoutCancel(ctx), exports, sums) // the copy stands, whatever the time is
 }
@@ -212,6 +216,10 @@ func (r *run) deliver(ctx context.Context, exports []client.Export) ([]pull.Sums
 		exports[i] = active
 	}
 	order.Copy = copyOf(r.memo.Key, exports)
+	if r.released != nil && r.released.hasGrantOf(order.Copy) {
+		return nil, errCancelled
+	}
+	r.released = nil
 	if r.held.sameAs(order.Copy) {
 		if intact, err := r.Target.Intact(ctx); intact || err != nil {
 			return order.Sums, err
@@ -244,13 +252,13 @@ func (r *run) jobOf(req client.ExportRequest) pull.Job {
 	return j
 }
 
-// afterFailure ends the exports if they are of no more use, and decides whether to ask for others. export is any of them.
-func (r *run) afterFailure(ctx context.Context, export client.Export, resumed bool, cause error) error {
-	ended := client.CodeOf(cause) == client.SnapshotExpired
+// afterFailure ends the exports if they are of no more use, and decides whether to ask for others.
+func (r *run) afterFailure(ctx context.Context, exports []client.Export, resumed bool, cause error) error {
+	export, ended := exports[0], client.CodeOf(cause) == client.SnapshotExpired
 	if ctx.Err() != nil || !ended && !errors.Is(cause, pull.ErrStartAgain) && !errors.Is(cause, ErrUnfit) {
 		return cause
 	}
-	if err := r.endExports(ctx, nil, nil); err != nil || errors.Is(cause, ErrUnfit) {
+	if err := r.endExports(ctx, nil, nil); err != nil || errors.Is(cause, ErrUnfit) || errors.Is(cause, errCancelled) {
 		return errors.Join(cause, err)
 	}
 	if r.gained.Load() && export.Snapshot != "" {
@@ -260,7 +268,8 @@ func (r *run) afterFailure(ctx context.Context, export client.Export, resumed bo
 	switch reason, _ := errors.AsType[*client.Error](cause); {
 	case resumed && !r.gained.Load(): // they ended before this try, and a node learned that late
 		again = true
-	case ended && reason.Reason == base.EndReleased: // someone meant to stop it
+	case ended && reason.Reason == base.EndReleased: // only new exports can tell whether the key has changed, or someone meant to stop it
+		r.released, again = new(copyOf("", exports)), true
 	case ended && r.lives(ctx, export):
 		again = r.patience.Allows(cause)
 	default:

@@ -84,7 +84,7 @@ func (r *run) isTooOld(instant time.Time) bool {
 func (r *run) tooOld(o offer, name string, instant time.Time) error {
 	err := fmt.Errorf("%w: %q is %v old", ErrTooOld, name, time.Since(instant).Round(time.Second))
 	if o.isDue(time.Now(), r.Deadline) {
-		return setback{cause: err, wait: time.Until(o.schedule.NextAt), expected: true}
+		return setback{cause: err, wait: max(time.Until(o.schedule.NextAt), time.Second), expected: true}
 	}
 	return err
 }

@@ -81,6 +81,14 @@ func (c Copy) sameAs(other Copy) bool {
 	return len(c.Tables) == len(other.Tables) && !slices.ContainsFunc(other.Tables, func(t Table) bool { return !c.has(other.SnapshotTS, t) })
 }
 
+// hasGrantOf reports whether nothing shows that two copies were made under different grants. Conditions show only at one instant.
+func (c Copy) hasGrantOf(other Copy) bool {
+	if c.SnapshotTS == other.SnapshotTS {
+		return c.sameAs(other)
+	}
+	return slices.EqualFunc(c.Tables, other.Tables, func(a, b Table) bool { return reflect.DeepEqual(a.Schema, b.Schema) })
+}
+
 // Memo is what one run leaves for the next. A target only stores it, as JSON.
 type Memo struct {
 	// Key is the idempotency key of the last request for exports, and the ID of the copy that they make. It is empty once they have been ended.

@@ -7,8 +7,8 @@
 // A copy is whole and synced before it enters copies/, and never changes there. One rename of a link then publishes it.
 //
 // Where the file system has no locks, a later run takes over from an earlier one: see [pull.Claim]. The earlier one still cannot harm it.
-// It drafts its link before it checks its claim, and the later one removes all drafts before it reads current, so that rename either comes first or fails.
-// And it lists the copies to remove before it checks its claim, so none of those is the later run's.
+// It drafts its link before it checks its claim, and the later one removes such links before anything else, so that rename either comes first or fails.
+// And a run lists the drafts or copies to remove before it checks its claim, so none of those is a later run's. takeover_test.go tries every order of these steps.
 package folder
 
 import (
@@ -92,7 +92,7 @@ func (t *Target) Open(context.Context) (_ mirror.Copy, memo mirror.Memo, err err
 }
 
 func (t *Target) load() (memo mirror.Memo, err error) {
-	if err := os.RemoveAll(t.dir + draftsDir); err != nil {
+	if err := t.clearDrafts(); err != nil {
 		return memo, err
 	}
 	if t.name, err = t.currentName(); err != nil {
@@ -111,6 +111,26 @@ func (t *Target) load() (memo mirror.Memo, err error) {
 		memo = mirror.Memo{ThenAfter: new("")} // the command may have been owed
 	}
 	return memo, err
+}
+
+// clearDrafts removes what earlier runs have drafted. The links go first, so that no run can publish a draft that is half removed.
+func (t *Target) clearDrafts() error {
+	entries, err := os.ReadDir(t.dir + draftsDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err = errors.Join(err, t.claim.Check()); err != nil {
+		return err
+	}
+	for _, links := range []bool{true, false} {
+		for _, entry := range entries {
+			if entry.IsDir() == links {
+				continue
+			} else if err := os.RemoveAll(t.dir + draftsDir + entry.Name()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // currentName returns the name of the copy that the link leads to, or "" if there is no link yet.
@@ -170,7 +190,7 @@ func (t *Target) Settle(context.Context) (env []string, _ error) {
 	if err := t.claim.Check(); err != nil {
 		return nil, err
 	}
-	err := errors.Join(listErr, os.RemoveAll(t.dir+stagingDir), os.RemoveAll(t.dir+draftsDir))
+	err := errors.Join(listErr, os.RemoveAll(t.dir+stagingDir), unlessKept(os.Remove(t.dir+draftsDir)))
 	for name, manifest := range needless {
 		err = errors.Join(err, t.remove(name, manifest))
 	}
