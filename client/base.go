@@ -7,25 +7,23 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/delta"
-	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// maxDeltaAttempts is how many requests in a row may bring nothing of an outline or an answer before the piece is fetched whole.
+// maxDeltaAttempts is how many requests in a row may bring nothing of a reply before the piece is fetched whole.
 const maxDeltaAttempts = 5
 
 var binaryType = []string{"application/octet-stream"}
 
-// earlierCopy is [DownloadOptions.Base]. The fetches take their rows from it in turn.
+// earlierCopy is [DownloadOptions.Base]. The fetches take their rows from it in turn. It outlasts a renewal of the export.
 type earlierCopy struct {
-	table     *schema.Table
-	format    base.Format
+	layout    *delta.Layout
 	source    io.Reader
 	rows      *delta.Base // nil until the first turn
 	exhausted atomic.Bool
 	last      chan struct{} // is closed when the last turn that was given out ends
+	race      *race         // nil unless the copy is used only while that is quicker
 }
 
 // baseTurn is one fetch's turn to read the earlier copy. It begins when one channel is closed, and the fetch ends it by closing the other.
@@ -34,21 +32,34 @@ type baseTurn struct {
 	end   chan<- struct{}
 }
 
-func newEarlierCopy(table *schema.Table, format base.Format, source io.Reader) *earlierCopy {
-	e := &earlierCopy{table: table, format: format, source: source, last: make(chan struct{})}
-	close(e.last)
+// newEarlierCopy returns nil if there is none, or it cannot be used.
+func newEarlierCopy(export Export, opts DownloadOptions) *earlierCopy {
+	table := tableOf(export)
+	if table == nil || opts.Base == nil {
+		return nil
+	}
+	e := &earlierCopy{layout: delta.NewLayout(table, formatOf(export)), source: opts.Base}
+	if opts.BaseIfQuicker {
+		e.race = new(race)
+	}
 	return e
 }
 
-// nextTurn gives out the next turn. It must be called for each piece, in order.
-func (e *earlierCopy) nextTurn() baseTurn {
+// restartTurns forgets the turns of fetches that have ended, some of which may not have taken theirs.
+func (e *earlierCopy) restartTurns() {
+	e.last = make(chan struct{})
+	close(e.last)
+}
+
+// nextTurn gives out the next turn. It must be called for each piece that is to be compared, in order.
+func (e *earlierCopy) nextTurn() *baseTurn {
 	before := e.last
 	e.last = make(chan struct{})
-	return baseTurn{before, e.last}
+	return &baseTurn{before, e.last}
 }
 
 // appendRows waits for a turn, and appends the rows between a piece's keys. Without an outline it only passes the turn on.
-func (e *earlierCopy) appendRows(ctx context.Context, dst []byte, turn baseTurn, outline *delta.Outline, limit int) []byte {
+func (e *earlierCopy) appendRows(ctx context.Context, dst []byte, turn *baseTurn, outline *delta.Outline, limit int) []byte {
 	select {
 	case <-turn.begin:
 	case <-ctx.Done(): // a fetch that has failed may never take its turn
@@ -58,70 +69,77 @@ func (e *earlierCopy) appendRows(ctx context.Context, dst []byte, turn baseTurn,
 		return dst
 	}
 	if e.rows == nil {
-		// A resumed download passes over terabytes here, so the reading has to stop with it.
-		e.rows = delta.NewBase(e.table, e.format, base.ContextReader(ctx, e.source))
+		e.rows = e.layout.NewBase(e.source)
 	}
-	dst = e.rows.AppendRows(dst, outline.FirstKey, outline.LastKey, limit)
+	dst = e.rows.AppendRows(ctx.Done(), dst, outline.FirstKey, outline.LastKey, limit)
 	e.exhausted.Store(e.rows.Exhausted())
 	return dst
 }
 
-// fromBase tries to fill f.data with the verified piece, from the earlier copy and the rows that it lacks.
+// comparesNext reports whether the next piece is to be compared with an earlier copy.
+func (d *download) comparesNext() bool {
+	if d.base == nil || d.base.exhausted.Load() {
+		return false
+	}
+	return d.base.race == nil || d.base.race.favoursComparing(d.linkRate())
+}
+
+// fromBase tries to fill f.data with the verified piece, from the earlier copy and the cells that it lacks.
 // Whatever goes wrong, it reports false, and the piece is fetched whole. If the failure persists, that fetch reports it.
 func (f *fetch) fromBase(ctx context.Context) (ok bool) {
-	old, reply := pieceBuffers.get(0), new(packed)
-	defer pieceBuffers.put(old)
+	reply := new(packed)
 	defer reply.drop()
 	var outline *delta.Outline
-	if !f.base.exhausted.Load() && f.askDelta(ctx, nil, reply) {
-		outline = new(delta.Outline)
-		if _, err := outline.UnmarshalMsg(*reply.frames); err != nil {
+	if !f.base.exhausted.Load() && f.askDelta(ctx, delta.OutlineQuestion(), reply) {
+		var err error
+		// A checksum alone could miss a wrong row of the earlier copy.
+		if outline, err = f.base.layout.ReadOutline(*reply.frames, int(f.Bytes)); err != nil || f.digest == "" {
 			outline = nil
 		}
 	}
-	*old = f.base.appendRows(ctx, *old, f.turn, outline, 2*int(f.Bytes))
-	if len(*old) == 0 {
-		return false
-	}
-	plan, err := delta.NewPlan(f.format, *outline, f.Bytes, *old)
-	if err != nil {
-		return false
-	}
-	answer := pieceBuffers.get(0)
-	defer pieceBuffers.put(answer)
-	if !plan.Complete() && !f.askForRows(ctx, plan, reply, answer) {
-		return false
+	if outline != nil && f.base.race != nil { // the wait for the outline was for the piece, which a whole fetch would have had too
+		f.base.race.begin()
+		defer func() { f.base.race.end(ok, outline.WholeBytes) }()
 	}
 	f.makeRoom()
-	*f.data, err = plan.AppendPiece(*f.data, *answer)
-	// A checksum alone could miss a wrong row of the earlier copy.
-	if ok = err == nil && f.digest != "" && f.finish(); !ok {
+	*f.data = f.base.appendRows(ctx, *f.data, f.turn, outline, delta.MostBaseBytes(int(f.Bytes)))
+	if len(*f.data) == 0 || f.finish() {
+		return len(*f.data) > 0
+	}
+	old := f.data
+	defer pieceBuffers.put(old)
+	f.data = new([]byte)
+	plan := f.base.rows.NewPlan(outline, int(f.Bytes), *old)
+	defer plan.Release()
+	if ok = plan.Worthwhile() && f.follow(ctx, plan, reply) && f.finish(); !ok {
 		f.restart()
 	}
 	return ok
 }
 
-// askForRows puts the decoded answer to a plan's question into answer, if it is worth asking. reply is room to work in.
-func (f *fetch) askForRows(ctx context.Context, plan *delta.Plan, reply *packed, answer *[]byte) bool {
-	question, worthwhile := plan.Question()
-	if !worthwhile {
+// follow asks a plan's questions, and makes f.data from the replies. reply is room to work in.
+func (f *fetch) follow(ctx context.Context, plan *delta.Plan, reply *packed) bool {
+	if !f.askDelta(ctx, plan.MatchQuestion(), reply) || plan.TakeMatches(*reply.frames) != nil {
 		return false
 	}
-	body, err := question.MarshalMsg(nil)
-	if err != nil || !f.askDelta(ctx, body, reply) {
-		return false
+	if !plan.Complete() {
+		question, worthwhile := plan.CellQuestion()
+		if !worthwhile || !f.askDelta(ctx, question, reply) {
+			return false
+		}
 	}
-	frames := piece.Frames(*reply.frames)
-	if frames.PlainLen() > plan.MaxAnswerBytes(f.Bytes) {
-		return false
-	}
-	*answer, err = frameCodec.AppendText(*answer, frames, frames.PlainLen(), f.columns)
+	f.makeRoom()
+	var err error
+	*f.data, err = plan.AppendPiece(*f.data, *reply.frames)
 	return err == nil
 }
 
-// askDelta puts into reply the piece's outline, or the answer to a question. It reports whether there is one.
+// askDelta puts into reply the node's reply to a question. It reports whether there is one.
 func (f *fetch) askDelta(ctx context.Context, question []byte, reply *packed) bool {
 	reply.drop()
+	if len(question) > delta.MaxQuestionBytes {
+		return false
+	}
 	request := func(ctx context.Context, n *node) *http.Request {
 		req := f.client.request(ctx, n, &call{
 			method: http.MethodPost, path: *f.path.Load(), query: f.query(0), body: question,
@@ -132,7 +150,7 @@ func (f *fetch) askDelta(ctx context.Context, question []byte, reply *packed) bo
 	}
 	receive := func(answer http.Header, body *watchedBody) error {
 		tag, err := piece.ParseTag(answer.Get(piece.ColumnsHeader))
-		if err == nil && tag.Bytes <= delta.MaxMessageBytes {
+		if err == nil && tag.Bytes <= delta.MaxReplyBytes {
 			return reply.receive(tag, body)
 		}
 		reply.drop() // an empty reply has no tag
@@ -148,7 +166,7 @@ func (f *fetch) askDelta(ctx context.Context, question []byte, reply *packed) bo
 		case linkDropped(ctx, fail) && (f.crowdedOut || reply.progress().Bytes > had):
 			fruitless = 0
 		case fruitless == maxDeltaAttempts, reply.restarts >= maxColumnRestarts, fail.foreign, fail.code != "" && !fail.transient:
-			return false // a node of release 0.1, or a proxy that allows no POST, also ends up here
+			return false // a node of an earlier release, or a proxy that allows no POST, also ends up here
 		case errors.Is(fail.err, errMoved), errors.Is(fail.err, errStalled), fruitless < maxDeltaAttempts-1 && linkDropped(ctx, fail):
 		case retry.next(ctx, n, fail) != nil:
 			return false

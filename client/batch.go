@@ -33,7 +33,7 @@ func (d *download) start(ctx context.Context, group *sync.WaitGroup, fetches []*
 	for _, f := range fetches {
 		home := d.client.nodes.learn(f.Node)
 		f.assignment = d.pace.choose(home, d.client.nodes.learn(f.second))
-		if d.batchesWith(home) && f.assignment.node() == home {
+		if f.turn == nil && d.batchesWith(home) && f.assignment.node() == home {
 			byHome[home] = append(byHome[home], f)
 		} else {
 			release(f)
@@ -47,7 +47,7 @@ func (d *download) start(ctx context.Context, group *sync.WaitGroup, fetches []*
 }
 
 func (d *download) batchesWith(home *node) bool {
-	return d.gotColumns.Load() && !d.batchRefused.Load() && d.base == nil && !d.takesFrames() &&
+	return d.gotColumns.Load() && !d.batchRefused.Load() && !d.takesFrames() &&
 		home != nil && d.client.nodes.usable(home) && !slices.Contains(d.pace.slowNodes(), home)
 }
 

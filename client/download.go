@@ -44,10 +44,12 @@ type DownloadOptions struct {
 	BytesPerSecond int64
 	// Idle is the export's idle limit, if known. It only saves requests while the writer is slow.
 	Idle time.Duration
-	// Base, if set, is the text of an earlier export of the table, in the same format, from its first byte. Rows that it has
-	// are then not fetched. It is read once, in order, and not after Download returns. The result is the same, and is
+	// Base, if set, is the text of an earlier export of the table, in the same format, from its first byte. It may have other columns.
+	// Cells that it has are then not fetched. It is read once, in order, and not after Download returns. The result is the same, and is
 	// checked the same, whatever Base holds and however it fails. It needs the export's Schema.
 	Base io.Reader
+	// BaseIfQuicker has whole pieces fetched in spite of Base, while the link would bring them clearly sooner than they can be compared.
+	BaseIfQuicker bool
 	// WireBytes, if set, has the bytes of the answers for pieces added to it as they arrive, repeats included.
 	WireBytes *atomic.Int64
 	// Zstd says that the caller of [Client.Receive] would compress the text. While the link is quicker than that would be, pieces
@@ -88,16 +90,16 @@ func (c *Client) Receive(ctx context.Context, export Export, opts DownloadOption
 	if opts.Stretch != nil {
 		at = Position{Offset: opts.Stretch.From}
 	}
+	earlier := newEarlierCopy(export, opts)
 	return c.renewing(ctx, export, opts.Renew, func(export Export) leg {
 		from := at
-		err := c.receiveFrom(ctx, export, &at, opts, take)
-		opts.Base = nil // it can be read only once
+		err := c.receiveFrom(ctx, export, &at, earlier, opts, take)
 		return leg{export, at != from, err}
 	})
 }
 
 // receiveFrom takes an active export's pieces from a position on, which it advances.
-func (c *Client) receiveFrom(ctx context.Context, export Export, at *Position, opts DownloadOptions, take func(*Received) error) error {
+func (c *Client) receiveFrom(ctx context.Context, export Export, at *Position, earlier *earlierCopy, opts DownloadOptions, take func(*Received) error) error {
 	want, err := ParseChecksum(export.Checksum)
 	if err != nil {
 		return err
@@ -107,6 +109,10 @@ func (c *Client) receiveFrom(ctx context.Context, export Export, at *Position, o
 		return fmt.Errorf("export %s has no valid download URL", export.ID) // the error leaves the URL out, since it holds the signature
 	}
 	d, from := c.newDownload(export, path, opts), at.Offset
+	if earlier != nil {
+		d.base = earlier
+		earlier.restartTurns()
+	}
 	list := func(ctx context.Context, group *sync.WaitGroup, queue chan<- *fetch) {
 		d.list(ctx, group, from, opts.Stretch, queue)
 	}
@@ -203,16 +209,13 @@ func (c *Client) newDownload(export Export, path string, opts DownloadOptions) *
 	d := &download{client: c, export: export, format: formatOf(export), pace: newPace(), window: newWindow(opts), wire: cmp.Or(opts.WireBytes, new(atomic.Int64))}
 	if table := tableOf(export); table != nil {
 		d.columns = columns.NewDecoder(table, d.format)
-		if opts.Base != nil {
-			d.base = newEarlierCopy(table, d.format, opts.Base)
-		}
 	}
 	d.path.Store(&path)
 	if opts.BytesPerSecond > 0 {
 		burst := min(max(opts.BytesPerSecond/50, 1), 1<<20)
 		d.limiter = rate.NewLimiter(rate.Limit(opts.BytesPerSecond), int(burst))
 	}
-	d.zstd = opts.Zstd && d.base == nil && d.limiter == nil
+	d.zstd = opts.Zstd && (opts.Base == nil || opts.BaseIfQuicker) && d.limiter == nil
 	for _, u := range export.URLs {
 		root, _ := splitDownloadURL(u)
 		c.nodes.learn(root)
@@ -256,7 +259,7 @@ func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64
 			return
 		}
 		f.place = d.window.enter(f.Piece)
-		if d.base != nil {
+		if d.comparesNext() {
 			f.turn = d.base.nextTurn()
 		}
 		entered = append(entered, f)

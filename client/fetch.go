@@ -83,7 +83,7 @@ type fetch struct {
 	place      *place
 	others     int // pieces that share the request, if this stands for a batch
 	assignment *assignment
-	turn       baseTurn
+	turn       *baseTurn // nil unless the piece is compared with an earlier copy
 	checksum   uint64
 	digest     string      // as the last answer gave it; a node of release 0.1 gives none
 	textHash   digest.Hash // likewise; zero if there is none
@@ -124,7 +124,7 @@ func (f *fetch) run(ctx context.Context) (err error) {
 		f.unpatched = true
 	}
 	f.client.nodes.awaitFirstProbe(f.assignment.node(), stallCheck+probeRoundTrips*f.listing)
-	if f.base != nil && f.fromBase(ctx) {
+	if f.turn != nil && f.fromBase(ctx) {
 		return nil
 	}
 	f.unpatched = f.unpatched || f.arrived() == 0 && f.takesFrames()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -84,13 +85,29 @@ func (l *link) addBodies(n int) {
 	}
 }
 
-// isFast judges the link only by the time in which answers were arriving, so that rendering and a slow writer do not count against it.
-func (l *link) isFast(roundTrip time.Duration) bool {
+// rate returns the link's bytes a second. It counts only the time in which answers were arriving, so that rendering and a slow writer do not count against it.
+func (l *link) rate(roundTrip time.Duration) float64 {
 	l.addBodies(0)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.busyTime < leastBusyTime {
-		return 0 < roundTrip && roundTrip < localRoundTrip
+	switch {
+	case l.busyTime >= leastBusyTime:
+		return float64(l.received.Load()-l.forgotten) / l.busyTime.Seconds()
+	case 0 < roundTrip && roundTrip < localRoundTrip:
+		return math.Inf(1)
 	}
-	return float64(l.received.Load()-l.forgotten)/l.busyTime.Seconds() > min(framesPerCore*float64(runtime.GOMAXPROCS(0)), mostFrames)
+	return assumedRate
+}
+
+func (l *link) isFast(roundTrip time.Duration) bool {
+	return l.rate(roundTrip) > min(framesPerCore*float64(runtime.GOMAXPROCS(0)), mostFrames)
+}
+
+// linkRate returns how many bytes a second whole pieces could come at.
+func (d *download) linkRate() float64 {
+	rate := d.link.rate(d.client.nodes.leastRoundTrip())
+	if d.limiter != nil {
+		return min(rate, float64(d.limiter.Limit()))
+	}
+	return rate
 }

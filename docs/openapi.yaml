@@ -856,10 +856,10 @@ paths:
       summary: Compare one piece with an earlier copy
       description: |
         `pull --base` and the Go client compare each piece with the same keys of an earlier copy, by `POST` to the export's URL with the `?offset=` and `&length=` of one
-        listed piece. With no body the answer is the piece's *outline*: its first and last keys, and a hash of every 16 or more rows. If the body is a *question*, which has
-        hashes of the client's rows, the answer is frames that hold the rows that the client lacks. An empty answer means that the piece is better fetched whole.
+        listed piece. The body is one of three *questions*: for the piece's keys and some samples, for the rows that match some hashes, or for the cells
+        that the client lacks. An empty answer means that the piece is better fetched whole.
         An answer that is not empty has a tag in `Tidemark-Columns`, and goes on after a cut as columns do, if the same body is sent again.
-        Each message is at most 1 MiB, and the package `internal/format/delta` describes them. They show nothing that is not in the export, so the URL alone is enough.
+        A question is at most 1 MiB and an answer 8 MiB, and the package `internal/format/delta` describes them. They show nothing that is not in the export, so the URL alone is enough.
         Check the result against the piece's digest, and fetch the whole piece if it differs.
       security: [{}, {key: []}]
       parameters:
@@ -867,7 +867,7 @@ paths:
         - {name: length, in: query, required: true, description: The piece's length., schema: {$ref: "#/components/schemas/Count"}}
         - {name: Tidemark-Accept-Columns, in: header, description: How much of an answer that was cut has arrived., schema: {type: string, pattern: "^(0|[0-9]+/[0-9]+-[0-9a-f]{8})$"}}
       requestBody:
-        description: Nothing, for the piece's outline, or else a question.
+        description: A question.
         content:
           application/octet-stream: {}
       responses:

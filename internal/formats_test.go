@@ -28,6 +28,10 @@ var (
 	encodedType = regexp.MustCompile(`(?m)^func \(\w \*?(\w+)\) MarshalMsg`)
 )
 
+// retired lists released messages that were never stored, and that a client of either release does without if the node is of the other.
+// export.TestAnEarlierReleaseFetchesWholePieces checks that.
+var retired = []string{"format/delta.Outline", "format/delta.Question"}
+
 // encodedStructs returns the fields of each struct that has a generated codec, and of the descriptor, by its folder and name.
 func encodedStructs() map[string][]*ast.Field {
 	all := map[string][]*ast.Field{}
@@ -95,6 +99,9 @@ func TestAFieldThatIsAddedToAReleasedFormatNamesItsVersion(t *testing.T) {
 		}
 		for line := range strings.Lines(string(frozen)) {
 			name, want, _ := strings.Cut(strings.TrimSuffix(line, "\n"), ": ")
+			if _, exists := structs[name]; !exists && slices.Contains(retired, name) {
+				continue
+			}
 			if got := describeAt(version, structs[name]); got != want {
 				t.Errorf("%s has changed since version %d was released. Add fields only at its end, with the tag `since:\"%d\"`, as docs/versions.md says.\nnow  %s\nthen %s",
 					name, version, max(version+1, base.LatestVersion), got, want)

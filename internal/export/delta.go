@@ -14,12 +14,14 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/columns"
 	"github.com/quarrytide/tidemark/internal/format/delta"
 	"github.com/quarrytide/tidemark/internal/format/patch"
+	"github.com/quarrytide/tidemark/internal/system/contain"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 var errNotAPiece = base.Errorf(base.BadRequest, "offset and length must be those of one listed piece")
 
-// SendDelta helps a client that has an earlier copy, as package delta describes. If question is empty it writes the outline of
-// the piece from start up to end, and otherwise the frames of the answer. It writes nothing if the piece is better fetched whole.
+// SendDelta helps a client that has an earlier copy, as package delta describes. It writes the reply
+// to a question about the piece from start up to end. It writes nothing if the piece is better fetched whole.
 // If has shows that the client has the start of this same reply, that start is left out. announce is told the reply's tag, and how much it is about to write.
 //
 // It works from the rendering that an [Accept] with the same key would get as columns, but sends rows of no other instant.
@@ -60,7 +62,7 @@ func (f *File) SendDelta(
 	if err := d.write(ctx, rest); err != nil {
 		return err
 	}
-	if len(question) > 0 && len(reply.body) > 0 {
+	if delta.AsksForCells(question) && len(reply.body) > 0 {
 		d.countSent(end - start)
 	}
 	if end < f.Size() {
@@ -70,95 +72,50 @@ func (f *File) SendDelta(
 }
 
 func (f *File) reply(ctx context.Context, p filePiece, as form, question []byte) (r reply, err error) {
-	if p.isHeader() {
+	if p.isHeader() || len(question) == 0 { // which is how a client of release 0.5 begins, and it then fetches the whole piece
 		return r, nil
-	}
-	c := comparison{file: f, piece: p, form: as}
-	if len(question) > 0 {
-		c.question = new(delta.Question)
-		if _, err := c.question.UnmarshalMsg(question); err != nil {
-			return r, base.Errorf(base.BadRequest, "%v: %v", delta.ErrMalformed, err)
-		}
 	}
 	var refusal error // an error that a retry would only repeat
 	err = f.retry(ctx, func(round int) error {
-		return c.attempt(ctx, round, func(c comparison) {
-			r.digest = c.holds.Digest
-			r.body, refusal = c.reply(ctx)
-			if int64(len(r.body)) > min(c.holds.Tag.Bytes, delta.MaxMessageBytes) {
-				r.body = nil
-			}
+		return f.withText(ctx, p, as, round, func(text []byte, holds piece.Contents) {
+			r.digest = holds.Digest
+			r.body, refusal = f.compare(ctx, text, int(holds.Tag.Bytes), question)
 		})
 	})
-	if errors.Is(refusal, delta.ErrMalformed) {
-		return r, base.Errorf(base.BadRequest, "%v", refusal)
-	}
 	return r, errors.Join(err, refusal)
 }
 
-// comparison makes one reply. At a piece's home it needs only the index, and the block of columns to take rows from.
-// It decodes the text of a piece that is borrowed, or is not one block.
-type comparison struct {
-	file     *File
-	piece    filePiece
-	form     form
-	question *delta.Question // nil for an outline
-
-	holds   piece.Contents
-	summary delta.Summary // zero until it is known
-	frames  piece.Frames  // nil if the summary is enough
-	text    []byte        // nil unless it is needed
-}
-
-// attempt gathers what the reply needs, and then calls use. Only a few calls work on that at once.
-func (c comparison) attempt(ctx context.Context, round int, use func(comparison)) error {
-	f, s := c.file, c.file.service
-	b, err := f.service.reading.Get(ctx)
+// withText gathers a piece's text, and calls use. Only a few calls work on that at once.
+func (f *File) withText(ctx context.Context, p filePiece, as form, round int, use func([]byte, piece.Contents)) error {
+	s := f.service
+	b, err := s.reading.Get(ctx)
 	if err != nil {
 		return err
 	}
 	defer b.Release()
-	got, err := f.load(ctx, c.piece, c.form, round, b, true)
+	got, err := f.load(ctx, p, as, round, b, false)
 	if err != nil {
 		return err
-	}
-	c.frames = b.Frames
-	if got.Left() {
-		spare := new(piece.Buffer) // b may share its memory with the cache by now
-		defer spare.Recycle()
-		if index, ok := got.Index(ctx, spare); ok {
-			if summary, err := render.Summarize(c.piece.Span, spare.Index, index, c.piece.Totals.Rows); err == nil {
-				c.summary = summary
-			}
-		}
-		if c.question != nil || c.summary.Hashes == nil {
-			if got, err = f.load(ctx, c.piece, c.form, round, spare, false); err != nil {
-				return err
-			}
-		}
-		c.frames = spare.Frames
 	}
 	if err := s.comparisons.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.comparisons.Release(1)
-	c.holds = got.Holds
-	if c.summary.Hashes == nil || c.question != nil && !render.IsOneBlock(c.frames) {
-		if c.text, err = c.decode(ctx); err != nil {
-			return err
-		}
-		defer piece.SpareFrames.Put(c.text)
+	text, err := f.decode(ctx, b.Frames, got.Holds.Shape)
+	if err != nil {
+		return err
 	}
-	use(c)
+	defer piece.SpareFrames.Put(text)
+	use(text, got.Holds)
 	return nil
 }
 
-func (c comparison) decode(ctx context.Context) ([]byte, error) {
-	f, s, shape := c.file, c.file.service, c.holds.Shape
+func (f *File) decode(ctx context.Context, frames piece.Frames, shape patch.Shape) ([]byte, error) {
+	s := f.service
 	if err := s.pacer.Wait(ctx, pace.Unpacking, int(shape.Total)); err != nil {
 		return nil, err
 	}
-	text, err := s.codec.AppendText(piece.SpareFrames.Grow(nil, shape.Total), c.frames, shape.Total, columns.NewDecoder(f.table, f.id.format))
+	text, err := s.codec.AppendText(piece.SpareFrames.Grow(nil, shape.Total), frames, shape.Total, columns.NewDecoder(f.table, f.id.format))
 	if err != nil || !shape.Patched() {
 		return text, err
 	}
@@ -166,24 +123,33 @@ func (c comparison) decode(ctx context.Context) ([]byte, error) {
 	return patch.Resolve(piece.SpareFrames.Grow(nil, 0), text, shape.Base)
 }
 
-// reply returns the outline, or else frames: the answer's bitmaps as text, and then its rows as columns.
-func (c comparison) reply(ctx context.Context) (_ []byte, err error) {
-	f, renderer := c.file, c.file.service.renderer
-	if c.summary.Hashes == nil {
-		if c.summary, err = delta.Summarize(f.table, f.id.format, c.text); err != nil {
-			return nil, err
+var spareEncoders memory.Shelf[columns.Encoder]
+
+// compare answers a question about a piece's text. It returns nothing if the whole piece, of wholeBytes, is the better answer or the only one.
+func (f *File) compare(ctx context.Context, text []byte, wholeBytes int, question []byte) (body []byte, ended error) {
+	const giveWayBytes = 8 << 10
+	pacer, unpaced, encoder := f.service.pacer, 0, spareEncoders.Get()
+	worked := func(bytes int) {
+		unpaced += bytes
+		if unpaced >= render.BlockBytes && ended == nil {
+			ended, unpaced = pacer.Charge(ctx, pace.Rendering, int64(unpaced)), 0
+		} else if unpaced%giveWayBytes < bytes {
+			pacer.GiveWay()
 		}
 	}
-	if c.question == nil {
-		outline := c.summary.Outline(c.holds.Tag.Bytes)
-		return outline.MarshalMsg(nil)
-	}
-	bitmaps, rows, err := c.summary.Answer(*c.question)
+	err := contain.Call(func() (err error) {
+		body, err = delta.NewLayout(f.table, f.id.format).NewPiece(text, wholeBytes, encoder, worked).Reply(question)
+		spareEncoders.Put(encoder)
+		return err
+	})
 	switch {
+	case errors.Is(err, delta.ErrMalformed):
+		return nil, base.Errorf(base.BadRequest, "%v", err)
 	case err != nil:
-		return nil, err
-	case c.text != nil:
-		return renderer.PackLines(ctx, f.table, f.id.format, bitmaps, c.summary.Lines(c.text, rows))
+		f.service.log.Warn("a piece could not be compared with an earlier copy, and is sent whole", "table", f.table.Definition().Name, "error", err)
+		return nil, ended
+	case len(body) > min(wholeBytes, delta.MaxReplyBytes):
+		return nil, ended
 	}
-	return renderer.PackRows(ctx, f.table, f.id.format, bitmaps, c.frames, rows, c.summary.Len(rows))
+	return body, ended
 }

@@ -7,12 +7,12 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/columns"
 	"github.com/quarrytide/tidemark/internal/format/delta"
 	"github.com/quarrytide/tidemark/internal/format/digest"
@@ -87,18 +87,6 @@ func TestASecondNightSendsWhatChanged(t *testing.T) {
 	}
 }
 
-func TestAHomeComparesAPieceWithoutMakingItsText(t *testing.T) {
-	t.Parallel()
-	n := newSecondNight(t, base.NDJSON, narrowRows(6000))
-	n.churnShare(0.1)
-	n.dropCaches()
-	at := n.pin(nil)
-	whole := n.wireBytes(at, client.DownloadOptions{})
-	if cost := n.cost(func() { n.wireBytes(at, n.withBase()) }); int64(cost["unpacked_bytes"]) > whole || 4*int64(cost["wire_bytes"]) > whole {
-		t.Errorf("it cost %v, where the columns have %d bytes", cost, whole)
-	}
-}
-
 func TestASecondNightShowsNoRowOfAnotherInstant(t *testing.T) {
 	t.Parallel()
 	o := narrowRows(2000)
@@ -110,30 +98,61 @@ func TestASecondNightShowsNoRowOfAnotherInstant(t *testing.T) {
 	n.put(n.ledger.Row(900, 1))
 	at := n.pin(nil)
 	e, want := n.partner.export(at, base.NDJSON), n.want(at, base.NDJSON)
-	post := func(question []byte) []byte {
-		req := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, fmt.Sprint(e.URL, "?offset=0&length=", e.Bytes), bytes.NewReader(question)))
-		req.Header.Set("Authorization", "Bearer "+n.partner.key.Name)
-		resp, err := http.DefaultClient.Do(req)
-		must.Do(err)
-		defer resp.Body.Close()
-		must.Equal(t, "the status", resp.StatusCode, http.StatusOK)
-		return must.Get(io.ReadAll(resp.Body))
+	var said []byte
+	ask := func(question []byte) []byte {
+		status, reply := n.post(e, question)
+		must.Equal(t, "the status", status, http.StatusOK)
+		said = append(said, reply...)
+		return reply
 	}
-	var outline delta.Outline
-	cost := n.cost(func() { must.Get(outline.UnmarshalMsg(post(nil))) })
+	// Last night's rows stand in for a client that wants something of every row.
+	layout := delta.NewLayout(n.schema, base.NDJSON)
+	converse := func(ask func([]byte) []byte) *delta.Outline {
+		outline := must.Get(layout.ReadOutline(ask(delta.OutlineQuestion()), len(want)))
+		plan := layout.NewBase(bytes.NewReader(nil)).NewPlan(outline, len(want), n.old)
+		must.Do(plan.TakeMatches(ask(plan.MatchQuestion())))
+		question, _ := plan.CellQuestion()
+		must.Equal(t, "whether the piece is right", bytes.Equal(must.Get(plan.AppendPiece(nil, ask(question))), want), true)
+		return outline
+	}
+	var outline *delta.Outline
+	cost := n.cost(func() { outline = converse(ask) })
 	must.Equal(t, "whether the node built on last night's rendering", cost["rendered_bytes"] < 400, true)
 	must.Equal(t, "the first key", base.RowKey(liveTableID, outline.FirstKey), n.key(2))
 	must.Equal(t, "the last key", base.RowKey(liveTableID, outline.LastKey), n.key(n.ledger.ID(o.Rows-2)))
 
-	// A client that claims to lack half of the groups, and to have no rows to spare, is sent the export's first half.
-	groups := len(outline.Groups) / 4
-	question := delta.Question{GroupRows: outline.GroupRows, Wanted: make([]byte, (groups+7)/8)}
-	copy(question.Wanted, bytes.Repeat([]byte{0xff}, groups/16))
-	rows := groups / 16 * 8 * outline.GroupRows
-	frames := piece.Frames(post(must.Get(question.MarshalMsg(nil))))
-	text := must.Get(codec.AppendText(nil, frames, frames.PlainLen(), columns.NewDecoder(n.schema, base.NDJSON)))[rows/8:]
-	must.Equal(t, "the rows", bytes.Count(text, []byte("\n")), rows)
-	must.Equal(t, "whether they are the export's", bytes.HasPrefix(want, text), true)
+	var alone []byte
+	exported := layout.NewPiece(want, outline.WholeBytes, new(columns.Encoder), func(int) {})
+	converse(func(question []byte) []byte {
+		reply := must.Get(exported.Reply(question))
+		alone = append(alone, reply...)
+		return reply
+	})
+	must.Equal(t, "whether all that the node said follows from the export's own text", bytes.Equal(said, alone), true)
+}
+
+// post asks about an export that is one piece.
+func (n *secondNight) post(e client.Export, question []byte) (status int, reply []byte) {
+	req := must.Get(http.NewRequestWithContext(n.t.Context(), http.MethodPost, fmt.Sprint(e.URL, "?offset=0&length=", e.Bytes), bytes.NewReader(question)))
+	req.Header.Set("Authorization", "Bearer "+n.partner.key.Name)
+	resp, err := http.DefaultClient.Do(req)
+	must.Do(err)
+	defer resp.Body.Close()
+	return resp.StatusCode, must.Get(io.ReadAll(resp.Body))
+}
+
+// A client of release 0.5 begins with an empty question, and fetches the whole piece if the reply is empty. A node of that release refuses today's questions.
+func TestAnEarlierReleaseFetchesWholePieces(t *testing.T) {
+	t.Parallel()
+	n := newSecondNight(t, base.NDJSON, narrowRows(500))
+	at := n.pin(nil)
+	status, reply := n.post(n.partner.export(at, n.format), nil)
+	must.Equal(t, "the status, and the reply's length", []int{status, len(reply)}, []int{http.StatusOK, 0})
+	n.partner.tamper = func(resp *http.Response, _ []byte) {
+		resp.StatusCode, resp.Header = http.StatusBadRequest, http.Header{"Content-Type": {"application/json"}}
+		resp.Body = io.NopCloser(strings.NewReader(`{"error":{"code":"bad_request","message":"a comparison with an earlier copy is malformed"}}`))
+	}
+	must.Equal(t, "whether whole pieces came", n.wireBytes(at, n.withBase()) > int64(len(n.old)/10), true)
 }
 
 func TestPartnersWithOneBaseShareTheComparison(t *testing.T) {
@@ -228,8 +247,8 @@ func TestMalformedComparisonsAreRefused(t *testing.T) {
 		"part of a piece": {"?offset=0&length=5", nil, http.StatusBadRequest},
 		"no bytes":        {fmt.Sprint("?length=0&offset=", e.Bytes), nil, http.StatusBadRequest},
 		"no question":     {whole, []byte("{}"), http.StatusBadRequest},
-		"another piece's": {whole, must.Get((&delta.Question{GroupRows: 16}).MarshalMsg(nil)), http.StatusBadRequest},
-		"too long":        {whole, make([]byte, delta.MaxMessageBytes+1), http.StatusRequestEntityTooLarge},
+		"another piece's": {whole, []byte("c\x00\x00\x07"), http.StatusBadRequest},
+		"too long":        {whole, make([]byte, delta.MaxQuestionBytes+1), http.StatusRequestEntityTooLarge},
 	} {
 		resp, err := http.Post(e.URL+tc.query, "application/octet-stream", bytes.NewReader(tc.body))
 		must.Do(err)

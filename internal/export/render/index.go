@@ -7,7 +7,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/format/delta"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 )
@@ -16,22 +15,18 @@ import (
 // without the rendering itself, which is several times as long.
 // It has an entry for each row, in order:
 //
-//	key length and flag | key | hash of the text (16) | [hash for comparing (4)] | length of the text | checksum's low 32 bits (4) | its high bits | length of the block
+//	key length and flag | key | hash of the text (16) | [unused (4)] | length of the text | checksum's low 32 bits (4) | its high bits | length of the block
 //
-// Only columns are compared with earlier copies, so only their entries have the flag, which is the lowest bit, and the second hash.
+// The flag is the lowest bit. Only entries from a node of release 0.5 have it, and the unused bytes.
 // The other numbers are varints. Keys leave out what the whole piece has in common. The block's length, as
 // frames, is zero except on its last row. The index is patched along with the rendering, so it is a stack too.
 
 var errBadIndex = errors.New("a piece's index is damaged")
 
 // appendEntry adds a row that does not end a block.
-func appendEntry(index, key, text []byte, size base.Size, compared bool) []byte {
-	head, hash := len(index), digest.OfRow(text)
+func appendEntry(index, key, text []byte, size base.Size) []byte {
+	hash := digest.OfRow(text)
 	index = append(append(binary.AppendUvarint(index, uint64(len(key))<<1), key...), hash[:]...)
-	if compared {
-		index[head] |= 1
-		index = binary.LittleEndian.AppendUint32(index, delta.RowHashFrom(text, hash))
-	}
 	index = binary.AppendUvarint(index, uint64(size.Bytes))
 	index = binary.LittleEndian.AppendUint32(index, uint32(size.Checksum))
 	return append(binary.AppendUvarint(index, size.Checksum>>32), 0)

@@ -1,11 +1,11 @@
 package render
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/format/delta"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -25,7 +25,12 @@ func FuzzIndex(f *testing.F) {
 		}
 		_, _, _ = decode(key)
 		size := base.Size{Bytes: int64(textLen), Checksum: checksum}
-		index := markBlockEnd(appendEntry(nil, key, key, size, len(key)%2 == 0), int(blockLen))
+		index := markBlockEnd(appendEntry(nil, key, key, size), int(blockLen))
+		if len(key)%2 == 0 { // as release 0.5 wrote it
+			_, keyAt := varint(index, 0)
+			index = slices.Insert(index, keyAt+len(key)+digest.Size, 1, 2, 3, 4)
+			index[0] |= 1
+		}
 		first, all, err := decode(index)
 		must.Do(err)
 		must.Equal(t, "the key", string(first), string(key))
@@ -40,7 +45,7 @@ func BenchmarkPassIndex(b *testing.B) {
 	const rows = 10_000
 	var index []byte
 	for i := range uint64(rows) {
-		index = appendEntry(index, []byte{byte(i >> 8), byte(i)}, nil, base.Size{Bytes: 256, Checksum: i * 400_000}, true)
+		index = appendEntry(index, []byte{byte(i >> 8), byte(i)}, nil, base.Size{Bytes: 256, Checksum: i * 400_000})
 	}
 	shape := patch.Shape{Base: int64(len(index)), Total: int64(len(index)), Sum: piece.IndexSum(0, index)}
 	for b.Loop() {
@@ -49,14 +54,4 @@ func BenchmarkPassIndex(b *testing.B) {
 		c.close()
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/rows, "ns/row")
-}
-
-func TestTheHashForComparingIsTheClients(t *testing.T) {
-	var text []byte
-	for n := range 3000 {
-		if got, want := delta.RowHashFrom(text, digest.OfRow(text)), delta.RowHash(text); got != want {
-			t.Fatalf("%d bytes give %x, not %x", n, got, want)
-		}
-		text = append(text, byte(n*n))
-	}
 }

@@ -9,12 +9,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/columns"
 	"github.com/quarrytide/tidemark/internal/format/digest"
-	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/contain"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
@@ -37,46 +35,6 @@ func (r *job) packOr(pack func(*columns.Encoder) error, asText func() error) err
 	return asText()
 }
 
-// packing returns a job that makes only frames.
-func (n *Renderer) packing(table *schema.Table, format base.Format) *job {
-	return n.newJob(table, piece.Request{Format: format}, new(piece.Buffer))
-}
-
-// PackLines returns frames that hold a preamble, and then some lines of an export as columns.
-func (n *Renderer) PackLines(ctx context.Context, table *schema.Table, format base.Format, preamble []byte, lines [][]byte) (piece.Frames, error) {
-	r := n.packing(table, format)
-	if err := r.compress(ctx, preamble); err != nil {
-		return nil, err
-	}
-	err := r.packOr(func(encoder *columns.Encoder) error { return r.packLines(ctx, encoder, lines) },
-		func() error { return r.compress(ctx, slices.Concat(lines...)) })
-	return r.out.Frames, err
-}
-
-func (r *job) packLines(ctx context.Context, encoder *columns.Encoder, lines [][]byte) (err error) {
-	text, paced := piece.SpareFrames.Grow(nil, 0), 0
-	defer func() { piece.SpareFrames.Put(text) }()
-	for i := 0; i < len(lines) && err == nil; i++ {
-		var row schema.Row
-		if row, err = r.table.ParseLine(r.req.Format, lines[i]); err != nil {
-			break
-		}
-		encoder.Add(row)
-		text = append(text, lines[i]...)
-		switch {
-		case len(text) >= columnBlockBytes || i == len(lines)-1:
-			var hasher digest.TextHasher
-			hasher.Add(text)
-			err = r.packBlock(ctx, len(text), text, &textCheck{encoder: encoder, want: hasher.Sum(0)}, encoder.AppendBlock)
-			encoder.Reset(r.table)
-			text, paced = text[:0], 0
-		case len(text)-paced >= piece.SliceBytes:
-			err, paced = r.pacer.Charge(ctx, pace.Rendering, int64(len(text)-paced)), len(text)
-		}
-	}
-	return err
-}
-
 // IsOneBlock reports whether some frames are a single block of columns.
 func IsOneBlock(frames piece.Frames) bool {
 	if len(frames) == 0 {
@@ -84,45 +42,6 @@ func IsOneBlock(frames piece.Frames) bool {
 	}
 	block, _, rest := frames.Cut()
 	return len(rest) == 0 && block[0] == columns.Mark
-}
-
-// PackRows is [Renderer.PackLines] for some rows of frames that are one block. They are given by their numbers, and have textBytes.
-func (n *Renderer) PackRows(
-	ctx context.Context, table *schema.Table, format base.Format, preamble []byte, from piece.Frames, rows []int, textBytes int,
-) (piece.Frames, error) {
-	r := n.packing(table, format)
-	if err := r.compress(ctx, preamble); err != nil || len(rows) == 0 {
-		return r.out.Frames, err
-	}
-	block, blockText, _ := from.Cut()
-	r.out.Frames = slices.Grow(r.out.Frames, int(3*int64(len(block))*int64(textBytes)/(2*blockText))) // fewer rows compress less well
-	err := r.packOr(func(encoder *columns.Encoder) (malformed error) {
-		// This block is for one client, which checks it, and fetches the whole piece if it is wrong.
-		err := r.packBlock(ctx, textBytes, nil, nil, func(dst []byte, worked func(int)) []byte {
-			dst, malformed = encoder.AppendPicked(dst, block, int(blockText), rows, worked)
-			return dst
-		})
-		return errors.Join(err, malformed)
-	}, func() error { return r.compressRows(ctx, block, int(blockText), rows) })
-	return r.out.Frames, err
-}
-
-// compressRows adds some rows of a block to the frames as text.
-func (r *job) compressRows(ctx context.Context, block []byte, blockText int, rows []int) error {
-	text, number := []byte(nil), 0
-	err := new(columns.Encoder).EachBatch(columns.NewDecoder(r.table, r.req.Format), block, blockText, func(lines []byte) {
-		for ; len(lines) > 0 && len(rows) > 0; number++ {
-			length := schema.RowLen(r.req.Format, lines)
-			if rows[0] == number {
-				text, rows = append(text, lines[:length]...), rows[1:]
-			}
-			lines = lines[length:]
-		}
-	})
-	if err != nil {
-		return err
-	}
-	return r.compress(ctx, text)
 }
 
 // appendBlock appends one block of columns, as [columns.Encoder.AppendBlock] does.
@@ -147,7 +66,7 @@ func (c *textCheck) verify(d *columns.Decoder, block []byte, textBytes int, give
 }
 
 // packBlock adds some rows to the frames as columns, or as compressed text if that is shorter.
-// Text is shorter for a few rows of many columns, and where one column repeats another. sample is some of that text, or nil if columns are known to suit such rows.
+// Text is shorter for a few rows of many columns, and where one column repeats another. sample is some of that text.
 // check is nil if the block is checked elsewhere.
 func (r *job) packBlock(ctx context.Context, textBytes int, sample []byte, check *textCheck, block appendBlock) (err error) {
 	unpaced := 0
@@ -180,7 +99,7 @@ func (r *job) packBlock(ctx context.Context, textBytes int, sample []byte, check
 		}
 		return len(frames) - end
 	}
-	if sample == nil && textBytes <= piece.SliceBytes || 4*(end-start)*len(sample) > 3*compress(sample)*textBytes {
+	if 4*(end-start)*len(sample) > 3*compress(sample)*textBytes {
 		text, failure := decoder.AppendText(piece.SpareFrames.Grow(nil, 0), packed, textBytes)
 		defer piece.SpareFrames.Put(text)
 		worked(len(text) / 4)

@@ -19,17 +19,15 @@ func TestRowsThatCannotBePackedAreSentAsText(t *testing.T) {
 	table := must.Get(schema.Compile(schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{{Name: "id", Type: schema.String}}}))
 	var replica copies
 	var lines [][]byte
-	var numbers []int
-	const rows, oneBlock = 70_000, 10_000
+	const rows = 70_000
 	for i := range rows {
 		row := must.Get(table.ParseRow(nil, fmt.Appendf(nil, `{"id":"order-%090x"}`, i*7919)))
-		replica.rows, lines, numbers = append(replica.rows, row), append(lines, table.AppendLine(nil, base.NDJSON, row)), append(numbers, i)
+		replica.rows, lines = append(replica.rows, row), append(lines, table.AppendLine(nil, base.NDJSON, row))
 	}
-	text, preamble := slices.Concat(lines...), []byte("preamble")
+	text := slices.Concat(lines...)
 	all := piece.Tally{Rows: rows, Size: base.Size{Bytes: int64(len(text)), Checksum: schema.Checksum(text)}}
 	var hasher digest.TextHasher
 	hasher.Add(text)
-	sound := must.Get(newRenderer(t).PackLines(t.Context(), table, base.NDJSON, nil, lines[:oneBlock]))
 
 	for name, fault := range map[string]func(block []byte) []byte{
 		"a panic":     func([]byte) []byte { panic("a bug") },
@@ -57,12 +55,6 @@ func TestRowsThatCannotBePackedAreSentAsText(t *testing.T) {
 			res := must.Get(n.newJob(table, req, out).run(t.Context(), recounted))
 			check("the piece", out.Frames, text)
 			must.Equal(t, "its tallies and hash", []any{res.Tally, recounted.tally, res.Holds.TextHash}, []any{all, all, hasher.Sum(all.Size.Checksum)})
-
-			check("the answer of lines", must.Get(n.PackLines(t.Context(), table, base.NDJSON, preamble, lines)), slices.Concat(preamble, text))
-			if name == "a panic" {
-				some := slices.Concat(lines[5:oneBlock]...)
-				check("the answer of rows", must.Get(n.PackRows(t.Context(), table, base.NDJSON, preamble, sound, numbers[5:oneBlock], len(some))), slices.Concat(preamble, some))
-			}
 		})
 	}
 }

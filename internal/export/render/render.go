@@ -256,7 +256,7 @@ func (r *job) addRow(row schema.Row) {
 // noteRow adds a row to the index and the totals.
 func (r *job) noteRow(key, text []byte) {
 	size := base.Size{Bytes: int64(len(text)), Checksum: digest.RowChecksum(r.req.Format, text)}
-	r.out.Index = appendEntry(r.out.Index, key, text, size, r.req.Columns)
+	r.out.Index = appendEntry(r.out.Index, key, text, size)
 	r.done.Add(piece.Tally{Rows: 1, Size: size})
 	if r.done.Size.Bytes%giveWayBytes < size.Bytes {
 		r.pacer.GiveWay()

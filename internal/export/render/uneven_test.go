@@ -3,16 +3,13 @@ package render
 import (
 	"bytes"
 	"log/slog"
-	"reflect"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/columns"
-	"github.com/quarrytide/tidemark/internal/format/delta"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/formattest"
-	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
@@ -35,10 +32,6 @@ func FuzzUnevenPieces(f *testing.F) {
 				wantText(out.Frames)
 				must.Equal(t, "the tally and the digest", []any{res.Tally, must.Get(DigestOf(out.Index, int64(len(out.Index))))}, []any{all, digest.OfPiece(format, text)})
 			}
-			shape := patch.Shape{Base: int64(len(out.Index)), Total: int64(len(out.Index)), Sum: piece.IndexSum(0, out.Index)}
-			summary := must.Get(Summarize(replica.Span(), out.Index, shape, all.Rows))
-			must.Equal(t, "the index describes the text", reflect.DeepEqual(summary, must.Get(delta.Summarize(s.Table, format, text))), true)
-			wantText(must.Get(n.PackLines(t.Context(), s.Table, format, nil, s.Lines(format))))
 		}
 		must.Equal(t, "the faults of the encoder", log.String(), "")
 	})

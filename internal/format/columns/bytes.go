@@ -47,7 +47,6 @@ func (r *reader) bytes(n int) []byte {
 	}
 	data := r.newBytes(n)
 	if way == zstdBytes {
-		r.zstdRuns++
 		got, err := zstdDecoder.DecodeAll(r.take(r.count(len(r.rest))), data[:0:n+slack])
 		require(err == nil && len(got) == n)
 		return got

@@ -20,7 +20,7 @@ type Encoder struct {
 	vectors []schema.Vector
 	rows    int
 	packer  packer
-	reader  reader // of blocks that are checked or picked from
+	reader  reader // of blocks that are checked
 
 	// These are for a [Printer].
 	decoders [2]*Decoder // by format
@@ -32,8 +32,6 @@ type Encoder struct {
 type packer struct {
 	pace    func(bytes int)
 	unpaced int
-	// zstdLost says that the values are picked from some for which zstd did not win, so that it need not be sampled again.
-	zstdLost bool
 
 	zstd          *zstd.Encoder
 	frame         bytes.Buffer

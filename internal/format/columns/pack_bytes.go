@@ -58,8 +58,8 @@ func (p *packer) appendPacked(dst, data []byte, use zstdUse) []byte {
 
 // zstdMayWin judges from a sample of data whether zstd may beat Huffman codes, which took size bytes.
 func (p *packer) zstdMayWin(data []byte, size int) bool {
-	if len(data) <= leastSampled || p.zstdLost {
-		return !p.zstdLost && !looksRandom(data)
+	if len(data) <= leastSampled {
+		return !looksRandom(data)
 	}
 	p.worked(planeSample / 8)
 	sample := middle(data, planeSample)

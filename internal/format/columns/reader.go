@@ -29,7 +29,6 @@ type reader struct {
 	rest      []byte
 	textBytes int // that the block should make, which bounds every count in it
 	budget    int // bytes of memory that it may still take
-	zstdRuns  int // that it has read
 
 	byteArena    arena[byte]
 	wordArena    arena[word]

@@ -5,7 +5,6 @@ import (
 	"io"
 	"sort"
 
-	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -14,38 +13,45 @@ const (
 	windowBytes = 3 * schema.MaxRowBytes
 	// damagedRows is how many consecutive unreadable rows a search can skip.
 	damagedRows = 4
+	// A copy is given up once so many windows in a row have shown no key, since it may be terabytes of something else.
+	mostBlindWindows = 8
 )
 
 // Base cuts an earlier copy at given keys. It reads the copy once, from the start, and parses only a few of its
-// rows. Whatever the copy holds, Base returns only rows that are in it. It is not safe for concurrent use.
+// keys. Whatever the copy holds, Base returns only rows that are in it. It is not safe for concurrent use.
 type Base struct {
-	table  *schema.Table
-	format base.Format
+	*origin
 	source io.Reader // nil once it has ended, or failed
-	window rows      // without hashes
-	next   int       // the first row of the window that has not been passed
+	window rows
+	next   int // the first row of the window that has not been passed
+	blind  int // windows since a key was last read
 }
 
-// NewBase returns a base that reads a copy's text from source.
-func NewBase(table *schema.Table, format base.Format, source io.Reader) *Base {
-	b := &Base{table: table, format: format, source: source, window: rows{text: make([]byte, 0, windowBytes)}}
-	if b.fill() && bytes.Equal(b.window.at(0), table.Header(format)) {
+// NewBase returns a base that reads a copy's text from source. The copy is in the layout's format, and may have other columns.
+func (l *Layout) NewBase(source io.Reader) *Base {
+	b := &Base{origin: newOrigin(l), source: source, window: rows{text: make([]byte, 0, windowBytes)}}
+	if b.fill() && b.readHeader(b.window.at(0)) {
 		b.next++
 	}
 	return b
 }
 
 // Exhausted reports whether all rows have been passed.
-func (b *Base) Exhausted() bool { return !b.fill() }
+func (b *Base) Exhausted() bool { return b.source == nil && b.next == b.window.len() }
 
 // AppendRows appends the rows from one key to another, both included, and passes them and all before them.
-// It leaves out the rest once dst has reached limit bytes.
-func (b *Base) AppendRows(dst, firstKey, lastKey []byte, limit int) []byte {
+// It leaves out the rest once dst has reached limit bytes. If stop is closed, it returns after its next read.
+func (b *Base) AppendRows(stop <-chan struct{}, dst, firstKey, lastKey []byte, limit int) []byte {
 	for b.fill() {
 		from := b.search(b.next, func(key []byte) bool { return bytes.Compare(key, firstKey) >= 0 })
 		b.next = b.search(from, func(key []byte) bool { return bytes.Compare(key, lastKey) > 0 })
 		if len(dst) < limit {
 			dst = append(dst, b.window.text[b.window.start(from):b.window.start(b.next)]...)
+		}
+		select {
+		case <-stop:
+			return dst
+		default:
 		}
 		if b.next < b.window.len() {
 			break
@@ -59,7 +65,8 @@ func (b *Base) AppendRows(dst, firstKey, lastKey []byte, limit int) []byte {
 func (b *Base) search(from int, reached func(key []byte) bool) int {
 	return from + sort.Search(b.window.len()-from, func(n int) bool {
 		for i := from + n; i < min(from+n+damagedRows, b.window.len()); i++ {
-			if key, err := keyOf(b.table, b.format, b.window.at(i)); err == nil {
+			if key, err := b.keyOf(b.window.at(i)); err == nil {
+				b.blind = 0
 				return reached(key)
 			}
 		}
@@ -76,11 +83,12 @@ func (b *Base) fill() bool {
 		}
 		kept := copy(w.text, unfinished)
 		n, err := io.ReadFull(b.source, w.text[kept:windowBytes])
-		if err != nil {
+		b.blind++
+		if err != nil || b.blind > mostBlindWindows {
 			b.source = nil
 		}
-		w.text, b.next = w.text[:kept+n], 0
-		w.ends = appendRowEnds(w.ends[:0], b.format, w.text)
+		w.set(b.format, w.text[:kept+n])
+		b.next = 0
 	}
 	return b.next < b.window.len()
 }

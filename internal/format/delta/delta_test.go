@@ -2,9 +2,11 @@ package delta
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,137 +14,281 @@ import (
 	"testing/iotest"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/columns"
+	"github.com/quarrytide/tidemark/internal/format/formattest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// Every column is a string, so that the CSV header could pass for a row, with a key above all others.
-var table = must.Get(schema.Compile(schema.Definition{Name: "t", PrimaryKey: []string{"key"}, Columns: []schema.Column{
-	{Name: "note", Type: schema.String}, {Name: "key", Type: schema.String},
-}}))
+// record has the text of each value that is not null.
+type record map[string]string
 
-func line(format base.Format, id int, note string) []byte {
-	b := table.NewBuilder()
-	must.Do(errors.Join(b.Set(0, []byte(note)), b.Set(1, fmt.Appendf(nil, "%08d", id))))
-	return table.AppendLine(nil, format, must.Get(b.AppendRow(nil)))
+// tableOf takes columns as name:type. The key is "key", which is a string, so that the CSV header could pass for a row.
+func tableOf(columns string) *schema.Table {
+	def := schema.Definition{Name: "t", PrimaryKey: []string{"key"}}
+	for column := range strings.FieldsSeq(columns) {
+		name, kind, _ := strings.Cut(column, ":")
+		def.Columns = append(def.Columns, schema.Column{Name: name, Type: schema.Type(kind), Nullable: name != "key"})
+	}
+	return must.Get(schema.Compile(def))
 }
 
-// fetch makes a piece as a client would, and returns how many rows it had to be sent.
-func fetch(t *testing.T, format base.Format, b *Base, piece []byte) (sent int) {
-	t.Helper()
-	summary := must.Get(Summarize(table, format, piece))
-	o := summary.Outline(int64(len(piece)))
-	plan := must.Get(NewPlan(format, o, int64(len(piece)), b.AppendRows(nil, o.FirstKey, o.LastKey, 1<<30)))
-	var answer []byte
-	if q, _ := plan.Question(); !plan.Complete() {
-		bitmaps, lacking, err := summary.Answer(q)
-		lines := summary.Lines(piece, lacking)
-		must.Do(err)
-		answer, sent = slices.Concat(bitmaps, bytes.Join(lines, nil)), len(lines)
+const allColumns = "note:string key:string facts:json balance:decimal seen:timestamp secret:bytes"
+
+var table = tableOf(allColumns)
+
+func linesOf(t *schema.Table, format base.Format, records []record) (lines [][]byte) {
+	for _, r := range records {
+		b := t.NewBuilder()
+		for name, value := range r {
+			if column, ok := t.Column(name); ok {
+				must.Do(b.Set(column, []byte(value)))
+			}
+		}
+		lines = append(lines, t.AppendLine(nil, format, must.Get(b.AppendRow(nil))))
 	}
-	if got, err := plan.AppendPiece(nil, answer); err != nil || !bytes.Equal(got, piece) {
-		t.Fatalf("made %d bytes that are not the piece's %d; the error is %v", len(got), len(piece), err)
-	}
-	return sent
+	return lines
 }
 
-func TestOnlyRowsThatDifferAreSent(t *testing.T) {
-	for seed := range uint64(24) {
-		random, format := rand.New(rand.NewPCG(seed, 0)), base.Format(seed%2)
-		churn, pieceRows := []float64{0, 0.01, 0.2, 1}[seed/2%4], []int{1, 37, 2000}[seed/8]
-		note := strings.Repeat("two\nlines, \"quoted\" ", 1+int(seed%3)*40) // the longest take several windows
-		old, differ := table.Header(format), 0
-		var lines [][]byte
-		for id, gone := 0, 0; id < 5000; id++ {
-			was, is := line(format, id, note), line(format, id, note)
-			if random.Float64() < churn/100 {
-				gone = 100
-			}
-			gone--
-			switch {
-			case gone > 0:
-				is = nil
-			case random.Float64() < churn:
-				changed := line(format, id, "changed")
-				pair := [][2][]byte{{nil, is}, {was, nil}, {was, changed}}[random.IntN(3)]
-				was, is = pair[0], pair[1]
-			}
-			old = append(old, was...)
-			if is != nil {
-				lines = append(lines, is)
-				if !bytes.Equal(was, is) {
-					differ++
-				}
-			}
+type author struct{ *rand.Rand }
+
+func (a author) prose(words int) string {
+	var text []byte
+	for range words {
+		text = fmt.Appendf(text, "%x%s", a.IntN(1<<a.IntN(20)), []string{" ", " ", " ", ", ", "\n", ` "`, `\`}[a.IntN(7)])
+	}
+	return string(text)
+}
+
+func (a author) record(id, noteWords int) record {
+	r := record{
+		"key": fmt.Sprintf("%08d", id), "note": a.prose(noteWords), "secret": fmt.Sprintf("%016x", a.Uint64()),
+		"facts": fmt.Sprintf(`{"id":"%x","risk":1,"home":{"street":%q,"id":7},"tags":[{"a":"}"}]}`, a.Uint64(), a.prose(8)),
+	}
+	a.post(r)
+	return r
+}
+
+func (a author) post(r record) {
+	r["balance"], r["seen"] = fmt.Sprint(a.IntN(60_000)), fmt.Sprintf("2027-01-09T%02d:%02d:%02dZ", a.IntN(24), a.IntN(60), a.IntN(60))
+}
+
+// traffic is what fetching some pieces has cost.
+type traffic struct {
+	wire, whole int
+	spoilt      int // pieces that a false match made wrong
+}
+
+func (t traffic) share() float64 { return float64(t.wire) / float64(t.whole) }
+
+var encoder columns.Encoder
+
+func newPiece(l *Layout, lines [][]byte) *Piece {
+	encoder.Reset(l.table)
+	for _, line := range lines {
+		encoder.Add(must.Get(l.table.ParseLine(l.format, line)))
+	}
+	return l.NewPiece(slices.Concat(lines...), len(encoder.AppendBlock(nil, func(int) {})), &encoder, func(int) {})
+}
+
+// follow asks a plan's other questions, and returns the text that they make.
+func follow(plan *Plan, ask func([]byte) []byte) []byte {
+	must.Do(plan.TakeMatches(ask(plan.MatchQuestion())))
+	var reply []byte
+	if !plan.Complete() {
+		question, _ := plan.CellQuestion()
+		reply = ask(question)
+	}
+	text, _ := plan.AppendPiece(nil, reply)
+	return text
+}
+
+// fetch makes some lines as a client would, in pieces of so many.
+func fetch(l *Layout, source io.Reader, lines [][]byte, pieceRows int) (cost traffic) {
+	b := l.NewBase(source)
+	for some := range slices.Chunk(lines, pieceRows) {
+		piece := newPiece(l, some)
+		ask := func(question []byte) []byte {
+			reply := must.Get(piece.Reply(question))
+			cost.wire += len(question) + len(reply)
+			return reply
 		}
-		b, sent := NewBase(table, format, iotest.HalfReader(bytes.NewReader(old))), 0
-		for piece := range slices.Chunk(lines, pieceRows) {
-			sent += fetch(t, format, b, bytes.Join(piece, nil))
+		cost.whole += piece.wholeBytes
+		o := must.Get(l.ReadOutline(ask(OutlineQuestion()), len(piece.text)))
+		old := b.AppendRows(nil, nil, o.FirstKey, o.LastKey, MostBaseBytes(len(piece.text)))
+		if bytes.Equal(old, piece.text) {
+			continue
 		}
-		if sent < differ || sent > differ+differ/20 {
-			t.Errorf("seed %d: %d rows were sent, and %d differ", seed, sent, differ)
+		plan := b.NewPlan(o, len(piece.text), old)
+		if !plan.Worthwhile() {
+			cost.wire += piece.wholeBytes
+		} else if !bytes.Equal(follow(plan, ask), piece.text) {
+			cost.wire, cost.spoilt = cost.wire+piece.wholeBytes, cost.spoilt+1
+		}
+		plan.Release()
+	}
+	return cost
+}
+
+func TestANightCostsWhatHasChanged(t *testing.T) {
+	replace := func(column, from, to string) func(author, record) {
+		return func(a author, r record) {
+			r[column] = strings.Replace(r[column], from, fmt.Sprintf(to, a.IntN(200)), 1)
 		}
 	}
+	for name, tc := range map[string]struct {
+		was, is   string // the columns, if they are not all
+		noteWords int
+		touched   float64
+		change    func(author, record)
+		most      float64
+	}{
+		"nothing":                       {most: 0.01},
+		"a few rows":                    {touched: 0.01, change: author.post, most: 0.03},
+		"some rows":                     {touched: 0.2, change: author.post, most: 0.08},
+		"a few cells of every row":      {touched: 1, change: author.post, most: 0.11},
+		"a member":                      {touched: 1, change: replace("facts", `"risk":1`, `"risk":%d`), most: 0.06},
+		"the second member of one name": {touched: 1, change: replace("facts", `"id":7`, `"id":%d`), most: 0.06},
+		"a new member":                  {touched: 1, noteWords: 100, change: replace("facts", `"risk"`, `"new":%d,"risk"`), most: 0.25},
+		"a cell becomes null":           {touched: 1, change: func(_ author, r record) { delete(r, "secret") }, most: 0.05},
+		"an added column":               {was: "note:string key:string facts:json balance:decimal secret:bytes", most: 0.07},
+		"a dropped column":              {is: "note:string key:string facts:json", most: 0.03},
+		"columns in another order":      {was: "secret:bytes seen:timestamp facts:json balance:decimal key:string note:string", most: 0.03},
+		"a retyped column":              {was: strings.Replace(allColumns, "decimal", "int64", 1), most: 0.08},
+		"text is added to":              {touched: 1, noteWords: 1500, change: func(a author, r record) { r["note"] += a.prose(5) }, most: 0.13},
+		"a stretch of long text": {touched: 1, noteWords: 1500, most: 0.15, change: func(a author, r record) {
+			at := a.IntN(len(r["note"]) - 100)
+			r["note"] = r["note"][:at] + a.prose(3) + r["note"][at+a.IntN(100):]
+			a.post(r)
+		}},
+		"everything": {touched: 1, most: 1.01, change: func(a author, r record) {
+			other := a.record(0, 20)
+			r["note"], r["facts"], r["secret"], r["balance"] = other["note"], other["facts"], other["secret"], other["balance"]
+		}},
+	} {
+		a, words := author{rand.New(rand.NewPCG(1, 2))}, max(tc.noteWords, 20)
+		var old, now []record
+		count := 150_000 / (words + 20)
+		for id, gone := 0, 0; id < count; id, gone = id+1, gone-1 {
+			was := a.record(id, words)
+			is := maps.Clone(was)
+			if a.Float64() < tc.touched {
+				tc.change(a, is)
+			}
+			if a.Float64() < tc.touched/2000 {
+				gone = 50
+			}
+			if a.Float64() >= tc.touched/100 {
+				old = append(old, was)
+			}
+			if gone <= 0 && a.Float64() >= tc.touched/100 {
+				now = append(now, is)
+			}
+		}
+		was, is := tableOf(cmp.Or(tc.was, allColumns)), tableOf(cmp.Or(tc.is, allColumns))
+		for _, format := range formattest.Formats {
+			source := iotest.HalfReader(bytes.NewReader(slices.Concat(was.Header(format), slices.Concat(linesOf(was, format, old)...))))
+			cost := fetch(NewLayout(is, format), source, linesOf(is, format, now), count/2)
+			t.Logf("%s, %v: %.1f%%", name, format, 100*cost.share())
+			if cost.share() > tc.most || cost.spoilt > 0 {
+				t.Errorf("%s, as %v: it took %.3f of a whole copy's bytes, and %d pieces were wrong", name, format, cost.share(), cost.spoilt)
+			}
+		}
+	}
+}
+
+func someRecords(count int) (records []record) {
+	a := author{rand.New(rand.NewPCG(3, 4))}
+	for id := range count {
+		records = append(records, a.record(id, 20))
+	}
+	return records
 }
 
 func TestADamagedBaseLosesOnlyWhatIsDamaged(t *testing.T) {
-	for _, format := range []base.Format{base.NDJSON, base.CSV} {
-		var lines [][]byte
-		for id := range 3000 {
-			lines = append(lines, line(format, id, "a note"))
-		}
-		whole := bytes.Join(lines, nil)
+	records := someRecords(3000)
+	for _, format := range formattest.Formats {
+		lines := linesOf(table, format, records)
+		whole := slices.Concat(lines...)
 		with := func(at int, other []byte) io.Reader {
-			return bytes.NewReader(bytes.Join(slices.Replace(slices.Clone(lines), at, at+1, other), nil))
+			return bytes.NewReader(slices.Concat(slices.Replace(slices.Clone(lines), at, at+1, other)...))
 		}
+		const little = 0.03
 		for name, tc := range map[string]struct {
 			source io.Reader
-			sent   int
+			most   float64
 		}{
-			"a first row that is no row":  {with(0, []byte("\x00\xff\n")), 1},
-			"a middle row that is no row": {with(1500, []byte("\x00\xff\n")), 1},
-			"a key out of order":          {with(1000, line(format, 99_999, "a note")), 1},
-			"megabytes with no line end":  {with(10, append(make([]byte, 2*windowBytes), '\n')), 1},
-			"cut short":                   {bytes.NewReader(whole[:len(whole)-5]), 1},
-			"unreadable from the middle":  {io.MultiReader(bytes.NewReader(whole[:len(whole)/2]), iotest.ErrReader(io.ErrClosedPipe)), 1500},
-			"empty":                       {strings.NewReader(""), 3000},
-			"of another table":            {strings.NewReader(strings.Repeat("1,2,3\n", 5000)), 3000},
+			"a first row that is no row":  {with(0, []byte("\x00\xff\n")), little},
+			"a middle row that is no row": {with(1500, []byte("\x00\xff\n")), little},
+			"a key out of order":          {with(1000, linesOf(table, format, []record{{"key": "99999"}})[0]), little},
+			"megabytes with no line end":  {with(10, append(make([]byte, 2*windowBytes), '\n')), little},
+			"cut short":                   {bytes.NewReader(whole[:len(whole)-5]), little},
+			"unreadable from the middle":  {io.MultiReader(bytes.NewReader(whole[:len(whole)/2]), iotest.ErrReader(io.ErrClosedPipe)), 0.5 + little},
+			"empty":                       {strings.NewReader(""), 1 + little},
+			"endless, and no copy":        {base.ReaderFunc(func(p []byte) (int, error) { return copy(p, strings.Repeat("1,2,3\n", 5000)), nil }), 1 + little},
 		} {
-			b, sent := NewBase(table, format, tc.source), 0
-			for piece := range slices.Chunk(lines, 500) {
-				sent += fetch(t, format, b, bytes.Join(piece, nil))
+			if cost := fetch(NewLayout(table, format), tc.source, lines, 500); cost.share() > tc.most || cost.spoilt > 0 {
+				t.Errorf("%s, as %v: it took %.3f of a whole copy's bytes, and %d pieces were wrong", name, format, cost.share(), cost.spoilt)
 			}
-			must.Equal(t, fmt.Sprint(format, ", ", name, ": rows sent"), sent, tc.sent)
 		}
 	}
 }
 
-// FuzzMessages checks that neither side can be made to fail, other than with an error, by what the other sends.
+// Each side of a rolling upgrade fetches whole pieces from the other. This is a question that release 0.5 sent.
+func TestAQuestionOfTheEarlierComparisonIsRefused(t *testing.T) {
+	l := NewLayout(table, base.CSV)
+	_, asked := newPiece(l, linesOf(table, base.CSV, someRecords(16))).Reply([]byte("\x93\x10\xc4\x01\x01\xc4\x03abc"))
+	must.Equal(t, "whether its question is refused", errors.Is(asked, ErrMalformed), true)
+}
+
+// FuzzMessages checks that neither side can be made to fail, other than with an error, by what the other sends or the base holds.
 func FuzzMessages(f *testing.F) {
-	var old, piece []byte
-	for id := range 40 {
-		old, piece = append(old, line(base.CSV, id, "a")...), append(piece, line(base.CSV, id, string(rune('a'+id/30)))...)
+	old, a := someRecords(40), author{rand.New(rand.NewPCG(5, 6))}
+	now := someRecords(42)[1:]
+	for i, r := range now {
+		a.post(r)
+		r["facts"] = strings.Replace(r["facts"], `"risk":1`, `"risk":2`, 1)
+		r["note"] += strings.Repeat("!", i%8/7)
 	}
-	summary := must.Get(Summarize(table, base.CSV, piece))
-	outline := summary.Outline(1000)
-	question, _ := must.Get(NewPlan(base.CSV, outline, int64(len(piece)), old)).Question()
-	bitmaps, lacking, _ := summary.Answer(question)
-	lines := summary.Lines(piece, lacking)
-	f.Add(must.Get(outline.MarshalMsg(nil)), must.Get(question.MarshalMsg(nil)), slices.Concat(bitmaps, bytes.Join(lines, nil)))
-	f.Fuzz(func(t *testing.T, outline, question, answer []byte) {
-		var q Question
-		if _, err := q.UnmarshalMsg(question); err == nil {
-			_, _, _ = summary.Answer(q)
+	var pieces []*Piece
+	for _, format := range formattest.Formats {
+		l, text := NewLayout(table, format), slices.Concat(linesOf(table, format, old)...)
+		piece, said := newPiece(l, linesOf(table, format, now)), [][]byte(nil)
+		ask := func(question []byte) []byte {
+			said = append(said, question, must.Get(piece.Reply(question)))
+			return said[len(said)-1]
 		}
-		var o Outline
-		if _, err := o.UnmarshalMsg(outline); err != nil {
+		plan := l.NewBase(bytes.NewReader(nil)).NewPlan(must.Get(l.ReadOutline(ask(OutlineQuestion()), len(piece.text))), len(piece.text), text)
+		must.Equal(f, "the piece", string(follow(plan, ask)), string(piece.text))
+		f.Add(format == base.CSV, text, said[2], said[1], said[3], said[5])
+		f.Add(format == base.CSV, text, said[4], said[1], said[3], said[5])
+		pieces = append(pieces, piece)
+	}
+	bases := []*Base{pieces[0].NewBase(bytes.NewReader(nil)), pieces[1].NewBase(bytes.NewReader(nil))}
+	f.Fuzz(func(t *testing.T, csv bool, old, question, outline, matches, cells []byte) {
+		piece, b := pieces[0], bases[0]
+		if csv {
+			piece, b = pieces[1], bases[1]
+		}
+		if _, err := piece.Reply(question); err != nil && !errors.Is(err, ErrMalformed) {
+			t.Fatal(err)
+		}
+		for line := range bytes.Lines(old) {
+			_, _ = b.keyOf(line)
+		}
+		o, err := piece.ReadOutline(outline, len(piece.text))
+		if err != nil {
 			return
 		}
-		if plan, err := NewPlan(base.CSV, o, int64(len(piece)), old); err == nil {
-			plan.Question()
-			if made, _ := plan.AppendPiece(nil, answer); len(made) > 3*len(old)+len(answer) {
-				t.Fatalf("made %d bytes from %d and %d", len(made), len(old), len(answer))
-			}
+		plan := b.NewPlan(o, len(piece.text), old)
+		defer plan.Release()
+		plan.MatchQuestion()
+		if plan.TakeMatches(matches) != nil {
+			return
+		}
+		plan.CellQuestion()
+		if made, _ := plan.AppendPiece(nil, cells); len(made) > 2*len(old)+6*len(piece.text) {
+			t.Fatalf("made %d bytes from %d", len(made), len(old))
 		}
 	})
 }

@@ -1,147 +1,73 @@
 package delta
 
-import (
-	"encoding/binary"
-	"slices"
+import "sync"
 
-	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/format/schema"
-)
-
-// scatterCost is the factor by which a row takes more bytes in an answer than in its whole piece, where it compresses better.
-const scatterCost = 1.5
-
-// Plan is what a client has found of a piece in its base.
+// Plan is the client's side of a comparison. Its methods are called in the order of the questions. It is not safe for concurrent use.
 type Plan struct {
-	format   base.Format
-	outline  Outline
+	*Layout
+	strategy
+	outline   *Outline
+	textBytes int
+
+	// These are of the base's rows between the piece's keys.
 	old      rows
-	found    []int // for each group, the row of old at which its hash begins, or -1
-	wanted   int   // rows in the groups that were not found
-	spare    []int // rows of old
-	question Question
+	cells    []span
+	keys     []uint32
+	holes    []hole
+	holeEnds []int32
+	hashes   rowHashes
+	chunks   chunks
+
+	// These are of the piece's rows.
+	wants   []want
+	sources []int32 // the row of the base, unless the whole row is wanted
 }
 
-// NewPlan looks for a piece of textBytes in the base's text between its keys.
-func NewPlan(format base.Format, o Outline, textBytes int64, old []byte) (*Plan, error) {
-	if o.GroupRows < 1 || o.GroupRows > o.Rows || int64(o.Rows) > textBytes ||
-		len(o.Groups) != groupHashBytes*groupCount(o.Rows, o.GroupRows) || len(o.Samples)%groupHashBytes != 0 {
-		return nil, ErrMalformed
-	}
-	p := &Plan{format: format, outline: o, old: split(format, old), found: slices.Repeat([]int{-1}, len(o.Groups)/groupHashBytes)}
-	groups := make(map[uint32]int, len(p.found))
-	for group := range p.found {
-		groups[binary.LittleEndian.Uint32(o.Groups[group*groupHashBytes:])] = group
-	}
-	var sum uint32 // of the last GroupRows rows
-	for i, hash := range p.old.hashes {
-		first := i + 1 - o.GroupRows
-		sum += hash
-		if first < 0 {
-			continue
-		}
-		if group, ok := groups[sum]; ok {
-			p.found[group] = first
-		}
-		sum -= p.old.hashes[first]
-	}
+var sparePlans = sync.Pool{New: func() any { return new(Plan) }}
 
-	p.question = Question{GroupRows: o.GroupRows, Wanted: make([]byte, bitmapBytes(len(p.found)))}
-	used := make(bitmap, bitmapBytes(p.old.len()))
-	for group := range p.found {
-		from, count := p.rowsOf(group)
-		if from < 0 {
-			bitmap(p.question.Wanted).set(group)
-			p.wanted += count
-		}
-		for i := 0; from >= 0 && i < count; i++ {
-			used.set(from + i)
-		}
+// NewPlan compares the outline of a piece of textBytes with what [Base.AppendRows] gave for its keys. It may be called while the base is being read.
+// The caller releases the plan, and leaves old alone until then.
+func (b *Base) NewPlan(o *Outline, textBytes int, old []byte) *Plan {
+	p := sparePlans.Get().(*Plan)
+	p.Layout, p.outline, p.textBytes = b.Layout, o, textBytes
+	p.old.set(b.format, b.conform(old, MostBaseBytes(textBytes)))
+	if most := mostRowsFactor*o.rows + 1<<10; p.old.len() > most {
+		p.old.ends = p.old.ends[:most]
 	}
-	for i, hash := range p.old.hashes {
-		if short := shortHash(hash); !used.has(i) {
-			p.spare, p.question.Spare = append(p.spare, i), append(p.question.Spare, short[:]...)
-		}
+	p.cells, p.keys = resized(p.cells, p.old.len()*len(p.columns)), resized(p.keys, p.old.len())
+	for row := range p.keys {
+		p.split(p.cellsOf(row), p.old.at(row))
+		p.keys[row] = p.keyHash(p.old.at(row), p.cellsOf(row))
 	}
-	return p, nil
+	p.strategy = p.weighSamples(textBytes).choose()
+	return p
 }
 
-// rowsOf returns how many rows a group has, and the first of them in the base, or -1.
-func (p *Plan) rowsOf(group int) (from, count int) {
-	o := &p.outline
-	first := group * o.GroupRows
-	from, count = p.found[group], min(o.GroupRows, o.Rows-first)
-	if from >= 0 {
-		from += first - groupStart(group, o.Rows, o.GroupRows)
-	}
-	return from, count
+// mostRowsFactor bounds a plan's memory where a base has far more rows than the piece, or lines that are no rows.
+const mostRowsFactor = 8
+
+// MostBaseBytes returns how much of a base is worth comparing with a piece of textBytes.
+func MostBaseBytes(textBytes int) int { return 2*textBytes + 8<<20 }
+
+// Worthwhile reports whether the questions and their replies are likely to be clearly shorter than the whole piece.
+func (p *Plan) Worthwhile() bool {
+	return p.rowCost*float64(p.outline.rows) < worthwhile*float64(p.outline.WholeBytes)
 }
 
-// Complete reports whether the base has all of the piece, so that there is nothing to ask.
-func (p *Plan) Complete() bool { return p.wanted == 0 }
-
-// Question returns what to ask the node, and whether that and its answer are likely to be shorter than the whole piece.
-func (p *Plan) Question() (_ Question, worthwhile bool) {
-	o, lacking, highest := &p.outline, map[uint32]bool{}, uint32(0)
-	for sample := range slices.Chunk(o.Samples, groupHashBytes) {
-		hash := binary.LittleEndian.Uint32(sample)
-		lacking[hash], highest = true, max(highest, hash)
-	}
-	sampled := max(len(lacking), 1)
-	for _, hash := range p.old.hashes {
-		if hash <= highest {
-			delete(lacking, hash)
-		}
-	}
-	share := min(float64(len(lacking))/float64(sampled), float64(p.wanted)/float64(o.Rows))
-	asking, answer := p.question.Msgsize(), scatterCost*share*float64(o.WholeBytes)
-	return p.question, asking <= MaxMessageBytes && float64(asking)+answer < float64(o.WholeBytes)
+// Release lets the plan's memory be used for another.
+func (p *Plan) Release() {
+	p.old.text, p.outline = nil, nil
+	sparePlans.Put(p)
 }
 
-// MaxAnswerBytes returns the longest that an answer can be, once it is decoded, for a piece of textBytes.
-func (p *Plan) MaxAnswerBytes(textBytes int64) int64 { return textBytes + int64(p.bitmapsBytes()) }
+func (p *Plan) cellsOf(row int) []span { return p.cells[row*len(p.columns):][:len(p.columns)] }
 
-func (p *Plan) bitmapsBytes() int {
-	if p.Complete() {
-		return 0
+func (p *Plan) findHoles() {
+	p.holes, p.holeEnds = p.holes[:0], append(p.holeEnds[:0], 0)
+	for row := range p.old.len() {
+		p.holes = p.appendHoles(p.holes, p.hot, p.old.at(row), p.cellsOf(row))
+		p.holeEnds = append(p.holeEnds, int32(len(p.holes)))
 	}
-	return bitmapBytes(p.wanted) + bitmapBytes(len(p.spare))
 }
 
-// AppendPiece appends the text that the base and the decoded answer make. A complete plan needs no answer.
-func (p *Plan) AppendPiece(dst, answer []byte) ([]byte, error) {
-	if len(answer) < p.bitmapsBytes() {
-		return dst, ErrMalformed
-	}
-	sent, used, lines := bitmap(answer), bitmap(answer[bitmapBytes(p.wanted):]), answer[p.bitmapsBytes():]
-	wanted, spare, copied := 0, 0, 0
-	for group := range p.found {
-		from, count := p.rowsOf(group)
-		if from >= 0 {
-			dst = append(dst, p.old.text[p.old.start(from):p.old.start(from+count)]...)
-			copied += count
-			if copied > p.old.len() { // no sound outline has the same rows twice
-				return dst, ErrMalformed
-			}
-			continue
-		}
-		for end := wanted + count; wanted < end; wanted++ {
-			if sent.has(wanted) {
-				n := schema.RowLen(p.format, lines)
-				if n == 0 {
-					return dst, ErrMalformed
-				}
-				dst, lines = append(dst, lines[:n]...), lines[n:]
-				continue
-			}
-			for spare < len(p.spare) && !used.has(spare) {
-				spare++
-			}
-			if spare == len(p.spare) {
-				return dst, ErrMalformed
-			}
-			dst, spare = append(dst, p.old.at(p.spare[spare])...), spare+1
-		}
-	}
-	return dst, nil
-}
+func (p *Plan) holesOf(row int) []hole { return p.holes[p.holeEnds[row]:p.holeEnds[row+1]] }

@@ -9,46 +9,44 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-// collides reports whether a row came from the base by a hash, its own or its group's, that other rows share. The client's digest then has the piece fetched whole.
-func collides(p *Plan, s Summary, row int, taken uint32) bool {
-	size := p.outline.GroupRows
-	from := p.found[row/size]
-	if from < 0 {
-		return shortHash(taken) == shortHash(s.Hashes[row])
+// swapCells gives some cells of some lines the values of the line before.
+func swapCells(s formattest.Sample, l *Layout, lines [][]byte) []byte {
+	o, share := newOrigin(l), s.Random.Float64()
+	cells, before := make([][]byte, len(l.columns)), make([][]byte, len(l.columns))
+	var text []byte
+	for i, line := range lines {
+		o.find(cells, line)
+		o.find(before, lines[max(i-1, 0)])
+		for column := range cells {
+			if !slices.Contains(l.key, column) && s.Random.Float64() < share/float64(1+column%3*10) {
+				cells[column] = before[column]
+			}
+		}
+		text = l.appendLine(text, cells)
 	}
-	theirs, ours := p.old.hashes[from:][:size], s.Hashes[groupStart(row/size, len(s.Hashes), size):][:size]
-	var difference uint32
-	for i := range size {
-		difference += theirs[i] - ours[i]
-	}
-	return difference == 0 && !slices.Equal(theirs, ours)
+	return text
 }
 
+// Any strategy must give the piece, however badly it suits. The hashes are made long enough for no false match to be likely.
 func FuzzUnevenComparisons(f *testing.F) {
-	formattest.Fuzz(f, 24, func(t *testing.T, s formattest.Sample) {
+	formattest.Fuzz(f, 32, func(t *testing.T, s formattest.Sample) {
 		was, _ := s.Some()
 		is, _ := s.Some()
 		for _, format := range formattest.Formats {
-			copied := NewBase(s.Table, format, bytes.NewReader(slices.Concat(s.Table.Header(format), was.Text(format))))
+			l := NewLayout(s.Table, format)
+			copied := l.NewBase(bytes.NewReader(slices.Concat(s.Table.Header(format), swapCells(s, l, was.Lines(format)))))
 			for lines := range slices.Chunk(is.Lines(format), 1+len(is.Rows)/3) {
-				piece := slices.Concat(lines...)
-				summary := must.Get(Summarize(s.Table, format, piece))
-				var o Outline
-				must.Get(o.UnmarshalMsg(must.Get(new(summary.Outline(int64(1 + len(piece)/10))).MarshalMsg(nil))))
-				plan := must.Get(NewPlan(format, o, int64(len(piece)), copied.AppendRows(nil, o.FirstKey, o.LastKey, 2*len(piece))))
-				var answer []byte
-				if q, _ := plan.Question(); !plan.Complete() {
-					bitmaps, lacking, err := summary.Answer(q)
-					must.Do(err)
-					answer = slices.Concat(bitmaps, slices.Concat(summary.Lines(piece, lacking)...))
+				piece := newPiece(l, lines)
+				ask := func(question []byte) []byte { return must.Get(piece.Reply(question)) }
+				o := must.Get(l.ReadOutline(ask(OutlineQuestion()), len(piece.text)))
+				plan := copied.NewPlan(o, len(piece.text), copied.AppendRows(nil, nil, o.FirstKey, o.LastKey, MostBaseBytes(len(piece.text))))
+				if s.Random.IntN(3) > 0 {
+					hot := slices.DeleteFunc(slices.Clone(o.fields), func(f field) bool { return slices.Contains(l.key, f.column) || s.Random.IntN(2) == 0 })
+					plan.strategy = strategy{hot: hot, dense: s.Random.IntN(2) == 0, groupRows: s.Random.IntN(9), chunkBytes: leastChunkBytes * s.Random.IntN(9)}
 				}
-				got := split(format, must.Get(plan.AppendPiece(nil, answer)))
-				must.Equal(t, "rows", got.len(), len(lines))
-				for i, want := range lines {
-					if !bytes.Equal(got.at(i), want) && !collides(plan, summary, i, got.hashes[i]) {
-						formattest.Same(t, "a row", got.at(i), want)
-					}
-				}
+				plan.hashBytes = 8
+				formattest.Same(t, "the piece", follow(plan, ask), piece.text)
+				plan.Release()
 			}
 		}
 	})

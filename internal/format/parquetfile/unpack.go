@@ -31,7 +31,7 @@ func Unpack(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (lab
 	if err != nil {
 		return nil, err
 	}
-	lines, err := newRenderer(opened.Schema().Fields())
+	lines, err := newRenderer(opened.Schema().Fields(), base.NDJSON)
 	if err != nil {
 		return nil, err
 	}
@@ -80,9 +80,10 @@ type renderer struct {
 	columns  []schema.Column
 	printers []schema.Printer
 	lineEnd  string
+	header   []byte
 }
 
-func newRenderer(fields []parquet.Field) (_ *renderer, err error) {
+func newRenderer(fields []parquet.Field, as base.Format) (_ *renderer, err error) {
 	r := new(renderer)
 	for _, field := range fields {
 		column, ok := columnOf(field)
@@ -95,7 +96,8 @@ func newRenderer(fields []parquet.Field) (_ *renderer, err error) {
 	for _, key := range r.columns {
 		var table *schema.Table
 		if table, err = schema.Compile(schema.Definition{Name: "copy", Columns: r.columns, PrimaryKey: []string{key.Name}}); err == nil {
-			r.printers, r.lineEnd = table.Printers(base.NDJSON)
+			r.printers, r.lineEnd = table.Printers(as)
+			r.header = table.Header(as)
 			return r, nil
 		}
 	}

@@ -63,7 +63,8 @@ func TestPullWithABase(t *testing.T) {
 		t.Error("a stream with a base does not have the table's bytes")
 	}
 
-	f.pullWithBase(t, file, compressed) // which is not in the same format
+	result, said := f.pullWithBase(t, file, compressed)
+	wantFew("in another container", result, said)
 	if _, said := f.pullWithBase(t, file, dir); !strings.Contains(said, "not a regular file") {
 		t.Errorf("with a folder for a base, pull said %q", said)
 	}
@@ -71,6 +72,53 @@ func TestPullWithABase(t *testing.T) {
 	await(t, "the table to be deleted", func() bool { return f.client.DeleteTable(t.Context(), "ledger") == nil })
 	f = fillPullFixture(t, f.cluster)
 	night("after the table was made again", file)
+}
+
+// wireBytesOf runs a pull of the ledger, and returns the bytes that came for it.
+func (f *pullFixture) wireBytesOf(t *testing.T, args ...string) int64 {
+	t.Helper()
+	var result pull.Result
+	stdout, _ := f.run(t, 0, append([]string{"pull", "ledger", "--json"}, args...)...)
+	noError(t, json.Unmarshal([]byte(stdout), &result))
+	return result.WireBytes
+}
+
+func TestPullWithAParquetBase(t *testing.T) {
+	t.Parallel()
+	f, dir := newPullFixture(t), t.TempDir()+"/"
+	whole := f.wireBytesOf(t, "-o", dir+"old.parquet")
+	f.run(t, 0, "pull", "ledger", "-o", dir+"lake/", "--format", "parquet")
+	f.change(t)
+	f.run(t, 0, "pull", "ledger", "-o", dir+"want.csv")
+	for _, base := range []string{"old.parquet", "lake/ledger"} {
+		for _, name := range []string{"new.ndjson", "new.csv", "new.parquet"} {
+			if got := f.wireBytesOf(t, "-o", dir+name, "--base", dir+base); got > whole/10 {
+				t.Errorf("%s from %s took %d bytes, where a whole copy takes %d", name, base, got, whole)
+			}
+		}
+		wantFile(t, dir+"new.ndjson", f.content())
+		wantFile(t, dir+"new.csv", []byte(readText(t, dir+"want.csv")))
+	}
+
+	sound := readText(t, dir+"old.parquet")
+	for _, at := range []int{4, len(sound) / 2, len(sound) - 200, len(sound) - 8} {
+		noError(t, os.WriteFile(dir+"old.parquet", []byte(sound[:at]+"\x05\xff\xff"+sound[at+3:]), 0o600))
+		f.pullWithBase(t, dir+"new.ndjson", dir+"old.parquet")
+	}
+}
+
+func TestPullTakesTheCopyThatItReplacesForItsBase(t *testing.T) {
+	t.Parallel()
+	f, file := newPullFixture(t), filepath.Join(t.TempDir(), "ledger.ndjson")
+	whole := f.wireBytesOf(t, "-o", file)
+	f.change(t)
+	if got := f.wireBytesOf(t, "-o", file, "--limit-rate", "6MB"); got > whole/10 {
+		t.Errorf("over a slow link it took %d bytes, where a whole copy takes %d", got, whole)
+	}
+	wantFile(t, file, f.content())
+	if got := f.wireBytesOf(t, "-o", file, "--limit-rate", "6MB", "--no-base"); got < whole/2 {
+		t.Errorf("with --no-base it took %d bytes, where a whole copy takes %d", got, whole)
+	}
 }
 
 func TestPullWithABaseSurvivesItsOwnDeathAndANodes(t *testing.T) {

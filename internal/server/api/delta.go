@@ -43,9 +43,9 @@ func (s *server) delta(c *call) error {
 	defer leave()
 
 	size := c.r.ContentLength
-	if size > delta.MaxMessageBytes {
+	if size > delta.MaxQuestionBytes {
 		drain(c)
-		return bodyTooLarge(delta.MaxMessageBytes)
+		return bodyTooLarge(delta.MaxQuestionBytes)
 	}
 	if !s.questionBytes.Take(size) {
 		drain(c)

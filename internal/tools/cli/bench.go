@@ -80,6 +80,7 @@ copy up as they read it, which counts in theirs. With --compare they confirm no 
 	flags.AddFlagSet(b.dev.flags)
 	flags.StringVar((*string)(&b.loadCPUs), "load-cpus", "", "the live load's `cores`")
 	flags.StringVar((*string)(&b.partnerCPUs), "partner-cpus", "", "the partners' `cores`")
+	cmd.AddCommand(newSecondNightCommand())
 	return cmd
 }
 

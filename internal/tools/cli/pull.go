@@ -32,6 +32,7 @@ type pullCommand struct {
 	command   string
 	base      string
 	changes   string
+	noBase    bool
 	zstd      bool
 	noSHA256  bool
 	parallel  int
@@ -51,6 +52,7 @@ func newPullCommand() *cobra.Command {
 FILE is replaced only by a copy that is whole and verified. After any interruption, the same
 command goes on from its last byte. The name of FILE sets the format, unless
 --format does: .csv, .parquet or else NDJSON, and .zst after it compresses.
+If FILE holds an earlier copy, only the cells that differ from it are fetched.
 
 With -o FOLDER/, pull takes one or more tables at one instant. It writes a file for each,
 and then FOLDER/manifest.json, which exists only while the files are those that it describes.
@@ -66,7 +68,7 @@ run, or its export was deleted (the next run starts a new export).`,
 		Example: `  tidemark pull ledger -o ledger.ndjson
   tidemark pull ledger -o ledger.csv.zst --snapshot nightly-0105 --limit-rate 20MB
   tidemark pull entries accounts -o books/ --format csv --snapshot nightly@2027-01-06T01:00:00Z --wait 2h
-  tidemark pull ledger -o ledger.csv --base ledger.csv
+  tidemark pull ledger -o tuesday.csv --base monday.csv
   tidemark pull ledger -o changes.csv --snapshot tuesday --since monday
   tidemark pull ledger -o new.csv --base old.csv --changes changes.csv
   tidemark pull entries -o mine.csv --columns id,amount --where 'amount>=100' --where 'kind in card,wire'
@@ -85,10 +87,8 @@ run, or its export was deleted (the next run starts a new export).`,
 	flags := cmd.Flags()
 	flags.StringVarP(&p.output, "output", "o", "", "the `file` to write, - for stdout, or a folder if it ends with /")
 	flags.StringVar(&p.command, "exec", "", "a shell `command` that reads the table, in place of -o; pull succeeds only if it does too")
-	// A base cuts the bytes on the wire to about the share of the rows that changed. It is off by default because it
-	// costs both ends CPU, so that a whole copy is quicker on a fast link. Use it when the link is what you wait for,
-	// and under about 60% of the rows have changed. journal/second-night.md has the numbers.
-	flags.StringVar(&p.base, "base", "", "an earlier copy in the same format and compression, which may be the -o `file` or folder; only rows that differ from it are fetched")
+	flags.StringVar(&p.base, "base", "", "an earlier copy in the same format or in Parquet, as a `file` or folder; only cells that differ from it are fetched (default: what -o replaces, unless the link is quicker)")
+	flags.BoolVar(&p.noBase, "no-base", false, "fetch every row, and do not read the copy that -o replaces")
 	flags.StringVar(&p.changes, "changes", "", "also write the changes from --base to this `file`, as --since would; unless its name sets a format, it has that of -o")
 	flags.DurationVar(&p.wait, "wait", 0, "wait this long for a --snapshot that a schedule has yet to take")
 	flags.TextVar(&p.shard, "shard", client.Shard{}, "take only every Nth Parquet part of a --snapshot, as machine `I/N`; number the machines from 0 or from 1")
@@ -120,6 +120,9 @@ func (p *pullCommand) run(cmd *cobra.Command, args []string) error {
 	if p.output != "" {
 		if to, err = findTarget(p.output); err != nil {
 			return err
+		}
+		if job.BaseIfQuicker && !to.stream {
+			job.Base = to.path
 		}
 	}
 	bar := display.NewBar(cmd.ErrOrStderr())
@@ -218,6 +221,10 @@ func (p *pullCommand) job(cmd *cobra.Command, table string) (pull.Job, error) {
 			job.Request.Format, job.Container = "ndjson", pull.Parquet
 		}
 	}
+	if p.noBase && p.base != "" {
+		return job, usageErrorf("give either --base or --no-base")
+	}
+	job.BaseIfQuicker = p.base == "" && !p.noBase && job.Request.Since == "" && job.Container != pull.Parts
 	job.Shard, job.OwnFolder = p.shard, p.ownFolder
 	if p.ownFolder && p.shard.N == 0 {
 		return job, usageErrorf("--own-folder needs --shard")

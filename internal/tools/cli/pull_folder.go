@@ -42,8 +42,10 @@ func (p *pullCommand) runToFolder(cmd *cobra.Command, tables []string) error {
 		job.Where = p.whereOf(job.Client, table)
 		job.Progress = func(done, total int64) { bar.TurnTo(table); bar.Set(done, total) }
 		job.Preparing = func(done float64) { bar.TurnTo(table); bar.Preparing(done) }
-		if job.Base != "" {
-			job.Base += "/" + job.FileName()
+		if job.BaseIfQuicker {
+			job.Base = p.output + job.FileName()
+		} else if job.Base != "" {
+			job.Base = pull.BaseIn(job.Base, job)
 		}
 		jobs = append(jobs, job)
 	}

@@ -45,16 +45,16 @@ func (p *pullTest) wantChanges(result Result, want string) {
 }
 
 func TestAnInterruptedPullWritesAllItsChanges(t *testing.T) {
-	for container, note := range map[Container]string{Plain: "", Zstd: "", Parquet: "fetching every row"} {
+	for _, container := range []Container{Plain, Zstd, Parquet} {
 		t.Run(string(container), func(t *testing.T) {
 			p := newPullTest(t)
 			p.job.Container = container
 			p.nextNight(false)
 			p.interrupt()
-			p.wantChanges(p.finish(2, note), threeChanges)
+			p.wantChanges(p.finish(2, ""), threeChanges)
 
 			p.job.Base = p.paths.target
-			p.wantChanges(p.finish(3, note), "")
+			p.wantChanges(p.finish(3, ""), "")
 		})
 	}
 }

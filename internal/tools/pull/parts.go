@@ -35,7 +35,7 @@ func (f *folderRun) fetchParts(ctx context.Context, table *run, q *queued) (read
 		return ready{}, err
 	}
 	if r.Base != "" {
-		r.Notify("fetching every row, because the base cannot be used: only NDJSON and CSV are compared, not Parquet")
+		r.Notify("fetching every row, because the base cannot be used: parts come whole, as the cluster has signed them; sync keeps Parquet up to date by its changes")
 	}
 	group, running := errgroup.WithContext(ctx)
 	fetched := make(chan struct{})

@@ -49,8 +49,10 @@ type Job struct {
 	Container      Container
 	Parallel       int
 	BytesPerSecond int64
-	// Base, if set, is the path of an earlier copy in the same format and container. Rows that it has are not fetched.
+	// Base, if set, is the path of an earlier copy, as [OpenBase] takes it. Cells that it has are not fetched.
 	Base string
+	// BaseIfQuicker says that nobody asked for Base. It is then used as [client.DownloadOptions.BaseIfQuicker] says, and never mentioned.
+	BaseIfQuicker bool
 	// Changes, if set, has [Job.ToFile] also write the changes from Base to the copy.
 	Changes *ChangesFile
 	// Shard confines a pull of [Parts] to some of them.

@@ -54,7 +54,7 @@ func (t *transfer) run(ctx context.Context, store func(p *client.Received, hashS
 	stopConfirming := t.confirm(ctx, t.export, &t.safe)
 	defer func() { stopConfirming() }()
 
-	earlier, closeBase := t.openBase()
+	earlier, closeBase := t.openBase(ctx)
 	defer closeBase()
 
 	t.Progress(t.from.Offset, t.export.Bytes)
@@ -62,8 +62,8 @@ func (t *transfer) run(ctx context.Context, store func(p *client.Received, hashS
 	defer fail()
 	storing := inorder.New[struct{}](storingPieces)
 	options := client.DownloadOptions{
-		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idleLimit(t.Request), WireBytes: t.wire, Base: earlier, Zstd: t.takesFrames,
-		Renew: client.NoRenewal,
+		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idleLimit(t.Request), WireBytes: t.wire, Zstd: t.takesFrames,
+		Base: earlier, BaseIfQuicker: t.BaseIfQuicker, Renew: client.NoRenewal,
 	}
 	if t.renew != nil {
 		options.Renew = func(ctx context.Context, ended client.Export, cause error) (client.Export, error) {

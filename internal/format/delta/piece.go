@@ -1,0 +1,49 @@
+package delta
+
+import "github.com/quarrytide/tidemark/internal/format/columns"
+
+// Piece is the node's side of a comparison. It is not safe for concurrent use.
+type Piece struct {
+	*Layout
+	rows
+	wholeBytes int
+	encoder    *columns.Encoder
+	worked     func(bytes int)
+
+	// These are of the row that was cut last.
+	cells []span
+	holes []hole
+}
+
+// NewPiece takes the text of a piece, which has wholeBytes on the wire. worked is as for [columns.Encoder.AppendBlock].
+func (l *Layout) NewPiece(text []byte, wholeBytes int, encoder *columns.Encoder, worked func(bytes int)) *Piece {
+	p := &Piece{Layout: l, wholeBytes: wholeBytes, encoder: encoder, worked: worked, cells: make([]span, len(l.columns))}
+	p.set(l.format, text)
+	return p
+}
+
+// Reply answers any of a client's questions.
+func (p *Piece) Reply(question []byte) ([]byte, error) {
+	if len(question) == 0 || p.len() == 0 {
+		return nil, ErrMalformed
+	}
+	switch m := (&message{rest: question[1:]}); {
+	case question[0] == askOutline && len(m.rest) == 0:
+		return p.outline()
+	case question[0] == askMatches:
+		return p.matches(m)
+	case question[0] == askCells:
+		return p.lackingCells(m)
+	}
+	return nil, ErrMalformed
+}
+
+// cut returns a row, and finds its cells and holes.
+func (p *Piece) cut(row int, hot []field) []byte {
+	const passesPerZstd = 8
+	line := p.at(row)
+	p.split(p.cells, line)
+	p.holes = p.appendHoles(p.holes[:0], hot, line, p.cells)
+	p.worked(len(line) * (passesPerZstd + len(hot)) / (passesPerZstd * passesPerZstd))
+	return line
+}
