@@ -372,6 +372,6 @@ func (n *liveNode) Scan(ts base.Timestamp, span base.Span, read func(render.Rows
 
 func (n *liveNode) Observed() ([]base.Span, bool) { return nil, true }
 
-func (n *liveNode) Current(base.Key, func([]base.Extent, render.Rows) error) error {
+func (n *liveNode) Current(base.Span, render.Follower, func([]base.Extent, render.Rows) error) error {
 	return render.ErrNotHere
 }

@@ -49,7 +49,7 @@ func (d *disk) write(ctx context.Context, f *os.File, p []byte, at int64) error 
 	return nil
 }
 
-// WriteFile fills a file that is not a cache's, at the pace of one that is.
-func WriteFile(ctx context.Context, pacer *pace.Pacer, f *os.File, p []byte) error {
-	return (&disk{pacer}).write(ctx, f, p, 0)
+// WriteAt writes to a file that is not a cache's, at the pace of one that is.
+func WriteAt(ctx context.Context, pacer *pace.Pacer, f *os.File, p []byte, at int64) error {
+	return (&disk{pacer}).write(ctx, f, p, at)
 }

@@ -16,6 +16,7 @@ type Set struct {
 	CacheRead, CacheWritten, ToPeers, ToClients      prometheus.Counter
 
 	Standing, Inherited prometheus.Counter
+	StandingPending     prometheus.Gauge
 
 	Sent       prometheus.Counter
 	CacheHits  prometheus.Counter
@@ -57,22 +58,23 @@ func New(r prometheus.Registerer, cacheBytes, standingBytes func() int64) *Set {
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_export_standing_bytes", Help: "Size of this node's standing copies."},
 		func() float64 { return float64(standingBytes()) })
 	return &Set{
-		Standing:     counter("standing_built_bytes_total", "Bytes of stored rows put into standing copies."),
-		Inherited:    counter("inherited_bytes_total", "Bytes of stored rows that an instant found unchanged in a standing copy."),
-		Rendered:     counter("rendered_bytes_total", "Bytes scanned and rendered, before compression."),
-		Scanned:      counter("scanned_bytes_total", "Bytes of stored rows scanned for an export node to render."),
-		Compared:     counter("surveyed_bytes_total", "Bytes of rows scanned to find what differs between two instants."),
-		Sorted:       counter("sorted_bytes_total", "Bytes of stored rows checked and put into sorted batches, for slices."),
-		Filtered:     counter("filtered_bytes_total", "Bytes of stored rows read from sorted batches."),
-		Measured:     counter("measured_bytes_total", "Bytes of slices measured while their exports were preparing, as NDJSON."),
-		Encoded:      counter("encoded_bytes_total", "Bytes of stored rows made into parts."),
-		Parts:        counter("parts_made_total", "Parts made, or made again."),
-		Unpacked:     counter("unpacked_bytes_total", "Bytes decompressed for clients that take them plain."),
-		CacheRead:    counter("cache_read_bytes_total", "Compressed bytes read from the cache."),
-		CacheWritten: counter("cache_written_bytes_total", "Compressed bytes written to the cache."),
-		ToPeers:      counter("peer_bytes_total", "Compressed bytes sent to other nodes."),
-		ToClients:    counter("wire_bytes_total", "Bytes sent to clients, as encoded."),
-		Inspected:    counter("inspected_bytes_total", "Bytes read to find row ends for pages and tokens, and the like amount for listing pieces."),
+		Standing:        counter("standing_built_bytes_total", "Bytes of stored rows put into standing copies."),
+		StandingPending: auto.NewGauge(prometheus.GaugeOpts{Name: "tidemark_export_standing_pending", Help: "Files of standing copies that wait to be built, or for a log."}),
+		Inherited:       counter("inherited_bytes_total", "Bytes of rows, as CSV, that an instant found unchanged in a standing copy."),
+		Rendered:        counter("rendered_bytes_total", "Bytes scanned and rendered, before compression."),
+		Scanned:         counter("scanned_bytes_total", "Bytes of stored rows scanned for an export node to render."),
+		Compared:        counter("surveyed_bytes_total", "Bytes of rows scanned to find what differs between two instants."),
+		Sorted:          counter("sorted_bytes_total", "Bytes of stored rows checked and put into sorted batches, for slices."),
+		Filtered:        counter("filtered_bytes_total", "Bytes of stored rows read from sorted batches."),
+		Measured:        counter("measured_bytes_total", "Bytes of slices measured while their exports were preparing, as NDJSON."),
+		Encoded:         counter("encoded_bytes_total", "Bytes of stored rows made into parts."),
+		Parts:           counter("parts_made_total", "Parts made, or made again."),
+		Unpacked:        counter("unpacked_bytes_total", "Bytes decompressed for clients that take them plain."),
+		CacheRead:       counter("cache_read_bytes_total", "Compressed bytes read from the cache."),
+		CacheWritten:    counter("cache_written_bytes_total", "Compressed bytes written to the cache."),
+		ToPeers:         counter("peer_bytes_total", "Compressed bytes sent to other nodes."),
+		ToClients:       counter("wire_bytes_total", "Bytes sent to clients, as encoded."),
+		Inspected:       counter("inspected_bytes_total", "Bytes read to find row ends for pages and tokens, and the like amount for listing pieces."),
 
 		Sent:       counter("sent_bytes_total", "Bytes sent to clients, before compression."),
 		CacheHits:  counter("cache_hits_total", "Pieces read from the cache."),

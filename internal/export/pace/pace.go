@@ -37,6 +37,8 @@ const (
 	Passing         // over rows that are later than the instant; it is charged, and not counted
 	Sorting         // stored rows, which are checked against their totals first
 	Packing         // them into a sorted batch; it is charged, and not counted
+	Compacting      // the same as columns
+	Inheriting      // rows of the standing copy; it is charged by the row, and not counted
 	Filtering       // the rows of a sorted batch
 	Standing        // stored rows, which are measured for the standing copy
 	Measuring       // a slice's rows, as NDJSON
@@ -55,7 +57,7 @@ const (
 // nanosPerByte is about what each kind of work costs a core.
 var nanosPerByte = [workKinds]float64{
 	Rendering: 6, Formatting: 2.5, Scanning: 3, Passing: 1, Comparing: 2, Inspecting: 1, Unpacking: 1.5, FromCache: 0.3, ToCache: 0.7,
-	Sorting: 5, Packing: 1, Filtering: 1, Measuring: 1.5, Encoding: 7, Standing: 6, Beginning: float64(time.Millisecond),
+	Sorting: 5, Packing: 1, Filtering: 1, Measuring: 1.5, Encoding: 7, Standing: 6, Inheriting: 30, Compacting: 15, Beginning: float64(time.Millisecond),
 	ToPeer: float64(governor.SendCost), ToClient: float64(governor.SendCost),
 }
 

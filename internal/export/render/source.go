@@ -7,6 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 )
 
 // ErrNotHere means that this node has no replica that can serve a span at an instant:
@@ -23,9 +24,13 @@ type Source interface {
 	// Scan calls read with the rows at ts from span.Start up to span.End, or to the end of the local
 	// range if that comes first. It reads this node's replica or fails with ErrNotHere.
 	Scan(ts base.Timestamp, span base.Span, read func(Rows) error) error
-	// Current calls read with the segments of the local range that holds a key, and its rows as they now stand. It is otherwise like Scan.
-	Current(key base.Key, read func(segments []base.Extent, rows Rows) error) error
+	// Current calls read with the segments of the local range that holds a span's first key, and its rows as they now stand. It is otherwise like Scan.
+	// A follower, unless it is nil, is told of just those writes to the span that the rows lack. Without one they may lack the last few seconds' writes.
+	Current(span base.Span, follower Follower, read func(segments []base.Extent, rows Rows) error) error
 }
+
+// Follower is told of writes as a replica applies them.
+type Follower = ranges.Follower
 
 // Rows is a span of a replica, at an instant.
 type Rows interface {
@@ -42,6 +47,8 @@ type Rows interface {
 	// Written returns, in order, the keys that were written between this instant and another.
 	// Only a running replica can know that, and only of recent instants.
 	Written(other base.Timestamp) (keys []base.Key, known bool)
+	// Tells reports whether the replica has told a follower of every write since that began.
+	Tells(Follower) bool
 	// Replaced returns, in key order, the rows of an earlier instant that were replaced or deleted before this one, unless the replica does not hold that.
 	Replaced(earlier base.Timestamp) (rows []schema.Row, held bool)
 }

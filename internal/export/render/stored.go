@@ -68,11 +68,20 @@ func (n *Renderer) EachRow(ctx context.Context, table *schema.Table, req piece.R
 }
 
 // Current is that of its [Source], for rows as a table shows them.
-func (n *Renderer) Current(table *schema.Table, key base.Key, read func(segments []base.Extent, rows Rows) error) error {
-	return n.source.Current(key, func(segments []base.Extent, stored Rows) error {
+func (n *Renderer) Current(table *schema.Table, span base.Span, follower Follower, read func(segments []base.Extent, rows Rows) error) error {
+	return n.source.Current(span, follower, func(segments []base.Extent, stored Rows) error {
 		_, err := withColumns(table, piece.Request{}, stored, func(rows Rows) (none piece.Result, _ error) { return none, read(segments, rows) })
 		return err
 	})
+}
+
+// HasTold reports whether this node's replica has told a follower of every write to a span up to an instant.
+func (n *Renderer) HasTold(follower Follower, ts base.Timestamp, span base.Span) (told bool) {
+	err := n.source.Scan(ts, span, func(rows Rows) error {
+		told = rows.Tells(follower)
+		return nil
+	})
+	return told && err == nil
 }
 
 // RenderStored turns an answer of stored rows, which it takes out of b, into the answer that the replica would have rendered.

@@ -13,12 +13,13 @@ type Fold struct {
 	inherited bitmap // by number at the instant
 }
 
-// keptBefore returns how many kept rows precede a row of the standing batch, unless that has been replaced or deleted.
-func (f Fold) keptBefore(standing int64) (_ int64, kept bool) {
-	if !f.kept.has(standing) {
-		return 0, false
+// standingEnd returns a number in the standing batch that just those kept rows are below that precede a row of the instant's own.
+func (f Fold) standingEnd(own int64) int64 {
+	before := f.inherited.before(own)
+	if before == 0 {
+		return 0
 	}
-	return f.kept.before(standing), true
+	return f.kept.nth(before-1) + 1
 }
 
 // Bounds turns bounds on the instant's numbers into bounds on the standing batch's.

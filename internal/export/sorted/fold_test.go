@@ -41,14 +41,10 @@ func TestAFoldGivesTheInstantsRowsInKeyOrder(t *testing.T) {
 		must.Do(standing.Finish(&batches[1], func(int) error { return nil }))
 		fold := ReadDirectory(batches[0].Index).Fold
 
-		var got []string
 		bins := func(of *piece.Buffer) Bins {
-			return Bins{of.Frames, func(schema.Row) (bool, error) { return true, nil }, func(row schema.Row) error {
-				got = append(got, string(row))
-				return nil
-			}}
+			return Bins{Frames: of.Frames, Passes: func(schema.Row) bool { return true }}
 		}
-		must.Do(new(Reader).Read(bins(&batches[0]), bins(&batches[1]), fold))
+		got := read(new(Reader), bins(&batches[0]), bins(&batches[1]), fold)
 		must.Equal(t, fmt.Sprint("rows of seed ", seed), got, want)
 
 		from := random.Int64N(int64(len(want) + 1))

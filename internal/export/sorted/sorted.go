@@ -6,7 +6,11 @@
 //	fold      = length | bitmap of the standing rows that are kept | length | bitmap of their numbers here
 //	bin       = (row number | length of the row | stored row)...
 //
-// A frame that is shorter than its bin holds that as an S2 block. Lengths and numbers are varints, or else little-endian.
+// A frame has one byte that says whether its rows all have one sort key, and then the bin. If that is too short, it is an S2 block, or else has a block of [columns]:
+//
+//	columns   = length | (row number less the one before)... | block
+//
+// The reader of a batch must know which. Lengths and numbers are varints, or else little-endian.
 // Rows with the same sort key are in key order. They share a bin with others only if they are all in it.
 package sorted
 
@@ -27,8 +31,10 @@ const (
 	maxKeyBytes = 96
 	// Each sort key has bins of its own if there are at most mostBins keys. Otherwise rare keys share theirs.
 	mostBins = 2048
-	// No bin has much over one part in leastBins of the rows, so that a piece of a large slice need not read all its rows.
-	leastBins = 64
+	// No bin has much over one part in leastBins of the rows, or over binBytes, so that a piece of a large slice need not read all its rows.
+	leastBins, binBytes = 64, 256 << 10
+
+	severalSortKeys, oneSortKey byte = 0, 1
 
 	entryWords  = 3 // in the directory
 	sampleBytes = 32 << 10
@@ -47,9 +53,10 @@ type Builder struct {
 	rows   []placed
 	groups []group
 	// byKey finds a group. It is left empty for as long as the rows come in order.
-	byKey map[string]int32
-	order []placed
-	bin   []byte
+	byKey  map[string]int32
+	order  []placed
+	bin    []byte
+	packer columnPacker
 
 	kept, inherited []int32 // see [Fold]
 }
@@ -143,21 +150,28 @@ func (b *Builder) sort() []placed {
 
 // Finish appends the sorted batch's frames and directory to out. It tells worked of each bin's length, and stops at its error.
 func (b *Builder) Finish(out *piece.Buffer, worked func(bytes int) error) error {
+	out.Frames = slices.Grow(out.Frames, cap(b.data)) // so that it need not grow again for a slightly longer batch
+	if b.compresses() {
+		return b.finish(out, b.appendCompressed, worked)
+	}
+	return b.finish(out, b.appendRows, worked)
+}
+
+func (b *Builder) finish(out *piece.Buffer, pack func(dst []byte, rows []placed) []byte, worked func(bytes int) error) error {
 	out.Index = appendBitmap(appendBitmap(out.Index, b.kept), b.inherited)
 	rows, least := b.sort(), int32(1)
 	if len(b.groups) > mostBins {
 		least += int32(len(rows) / (mostBins / 2))
 	}
-	out.Frames = slices.Grow(out.Frames, cap(b.data)) // so that it need not grow again for a slightly longer batch
-	most := max(len(rows)/leastBins, 2*int(least))
-	pack := b.appendRows
-	if b.compresses() {
-		pack = b.appendCompressed
-	}
+	most := max(len(rows)/max(leastBins, len(b.data)/binBytes), 2*int(least))
 	for groups := b.groups; len(rows) > 0; {
-		key, n := b.key(groups[0]), groups[0].rows
+		key, id, n := b.key(groups[0]), groups[0].id, groups[0].rows
 		for groups = groups[1:]; len(groups) > 0 && n < least && groups[0].rows < least; groups = groups[1:] {
 			n += groups[0].rows
+		}
+		keys := severalSortKeys
+		if n > 0 && rows[n-1].group == id && len(key) < maxKeyBytes {
+			keys = oneSortKey
 		}
 		for part := range slices.Chunk(rows[:n], most) { // only rows with one sort key can be so many
 			length, first, last := 0, part[0].number, part[0].number
@@ -165,7 +179,7 @@ func (b *Builder) Finish(out *piece.Buffer, worked func(bytes int) error) error 
 				length, first, last = length+int(row.end-row.start), min(first, row.number), max(last, row.number)
 			}
 			start := len(out.Frames)
-			out.Frames = out.Frames.Append(length, func(dst []byte) []byte { return pack(dst, part) })
+			out.Frames = out.Frames.Append(length, func(dst []byte) []byte { return pack(append(dst, keys), part) })
 			out.Index = append(binary.AppendUvarint(out.Index, uint64(len(key))), key...)
 			for _, word := range [entryWords]int32{int32(len(out.Frames) - start), first, last} {
 				out.Index = binary.LittleEndian.AppendUint32(out.Index, uint32(word))

@@ -13,6 +13,20 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
+func unpaced(int) error { return nil }
+
+// read returns the rows that some bins yield.
+func read(r *Reader, own, standing Bins, fold Fold) (rows []string) {
+	own.Yield = func(row schema.Row) error {
+		rows = append(rows, string(row))
+		return nil
+	}
+	standing.Yield = own.Yield
+	must.Get(r.Load(own, standing, fold, unpaced))
+	must.Do(r.Merge(own, standing, fold))
+	return rows
+}
+
 // build returns the sorted batch of rows that are their own sort keys, and then a space and their numbers.
 func build(t *testing.T, keys []string) *piece.Buffer {
 	var b Builder
@@ -29,22 +43,19 @@ func build(t *testing.T, keys []string) *piece.Buffer {
 }
 
 // lookUp returns the rows in a span, and how many were read for them.
-func lookUp(t *testing.T, from *piece.Buffer, span base.Span, first, end int) (rows []string, read int) {
+func lookUp(from *piece.Buffer, span base.Span, first, end int) (rows []string, seen int) {
 	var frames piece.Frames
 	for _, s := range ReadDirectory(from.Index).Find([]base.Span{span}, int64(first), int64(end)) {
 		frames = append(frames, from.Frames[s.Start:s.End]...)
 	}
-	err := new(Reader).Read(Bins{frames, func(row schema.Row) (bool, error) {
-		read++
+	passes := func(row schema.Row) bool {
+		seen++
 		key, text, _ := strings.Cut(string(row), " ")
-		number, err := strconv.Atoi(text)
-		return span.Contains(base.Key(key)) && first <= number && number < end, err
-	}, func(row schema.Row) error {
-		rows = append(rows, string(row))
-		return nil
-	}}, Bins{}, Fold{})
-	must.Equal(t, "error", err, nil)
-	return rows, read
+		number := must.Get(strconv.Atoi(text))
+		return span.Contains(base.Key(key)) && first <= number && number < end
+	}
+	rows = read(new(Reader), Bins{Frames: frames, Passes: passes}, Bins{}, Fold{})
+	return rows, seen
 }
 
 func TestASpanGivesItsRowsInKeyOrder(t *testing.T) {
@@ -77,8 +88,22 @@ func testSpans(t *testing.T, bits int) {
 				want = append(want, fmt.Sprint(key, " ", i))
 			}
 		}
-		got, _ := lookUp(t, from, span, first, end)
+		got, _ := lookUp(from, span, first, end)
 		must.Equal(t, fmt.Sprint("rows in ", span), got, want)
+
+		bins := Bins{Frames: from.Frames, BySortKey: true, Passes: func(row schema.Row) bool {
+			key, _, _ := strings.Cut(string(row), " ")
+			return span.Contains(base.Key(key))
+		}}
+		bins.Compare = func(row schema.Row) int {
+			_, text, _ := strings.Cut(string(row), " ")
+			number := must.Get(strconv.Atoi(text))
+			if number < first {
+				return -1
+			}
+			return max(number-end+1, 0)
+		}
+		must.Equal(t, fmt.Sprint("rows that are tested by the bin in ", span), read(new(Reader), bins, Bins{}, Fold{}), want)
 	}
 }
 
@@ -89,10 +114,10 @@ func TestFewOtherRowsAreReadForACommonValueOrARareOne(t *testing.T) {
 	}
 	keys[77] = "b"
 	from := build(t, keys)
-	if _, read := lookUp(t, from, base.Span{Start: "c", End: "c\x00"}, 50_000, 60_000); read > 10_000 {
+	if _, read := lookUp(from, base.Span{Start: "c", End: "c\x00"}, 50_000, 60_000); read > 10_000 {
 		t.Errorf("%d rows were read for 5,000 that have a common value", read)
 	}
-	rows, read := lookUp(t, from, base.Span{Start: "b", End: "b\x00"}, 0, len(keys))
+	rows, read := lookUp(from, base.Span{Start: "b", End: "b\x00"}, 0, len(keys))
 	must.Equal(t, "rows", rows, []string{"b 77"})
 	must.Equal(t, "rows read", read, 1)
 }

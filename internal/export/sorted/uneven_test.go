@@ -2,10 +2,12 @@ package sorted
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/format/columns"
 	"github.com/quarrytide/tidemark/internal/format/formattest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -29,7 +31,7 @@ func FuzzUnevenBatches(f *testing.F) {
 		}
 		builder.Reset()
 		filter := selection.NewFilter()
-		var got, want []byte
+		var want []byte
 		for _, row := range s.Rows {
 			if order == nil {
 				builder.Add([]byte(base.RowKey(1, s.Table.AppendKey(nil, row))), row)
@@ -40,16 +42,18 @@ func FuzzUnevenBatches(f *testing.F) {
 				want = append(want, row...)
 			}
 		}
-		var batch piece.Buffer
-		must.Do(builder.Finish(&batch, func(int) error { return nil }))
-		var bins piece.Frames
-		for _, some := range ReadDirectory(batch.Index).Find(spans, 0, math.MaxInt64) {
-			bins = append(bins, batch.Frames[some.Start:some.End]...)
+		for _, decoder := range []*columns.RowDecoder{nil, columns.NewRowDecoder(s.Table)} {
+			var batch piece.Buffer
+			if decoder == nil {
+				must.Do(builder.Finish(&batch, unpaced))
+			} else {
+				must.Do(builder.FinishAsColumns(s.Table, &batch, func() {}, unpaced))
+			}
+			bins := Bins{Columns: decoder, Passes: filter.Passes, BySortKey: order != nil && selection.GoesBy(order)}
+			for _, some := range ReadDirectory(batch.Index).Find(spans, 0, math.MaxInt64) {
+				bins.Frames = append(bins.Frames, batch.Frames[some.Start:some.End]...)
+			}
+			formattest.Same(t, "the slice", []byte(strings.Join(read(&reader, bins, Bins{}, Fold{}), "")), want)
 		}
-		must.Do(reader.Read(Bins{bins, func(row schema.Row) (bool, error) { return filter.Passes(row), nil }, func(row schema.Row) error {
-			got = append(got, row...)
-			return nil
-		}}, Bins{}, Fold{}))
-		formattest.Same(t, "the slice", got, want)
 	})
 }

@@ -19,17 +19,20 @@ type Builder struct {
 	rows, index sorted.Builder
 	ledger      []byte
 	made        piece.Buffer
+	prefix      int            // see [Ledger]
+	version     base.Timestamp // the last row's
 
-	scratch, sortKey, entry []byte
+	key, scratch, sortKey, entry []byte
 }
 
 // Begin starts a file that will have the rows of an extent.
-func (b *Builder) Begin(plan *Plan, of base.Extent) {
-	b.plan, b.header = plan, Header{Kind: plan.Kind, Span: of.Span, Projections: plan.Projections}
+func (b *Builder) Begin(plan *Plan, of base.Extent, asColumns bool) {
+	b.plan, b.header = plan, Header{Kind: plan.Kind, Span: of.Span, Projections: plan.Projections, Columns: asColumns}
 	b.filters, b.ledger = b.filters[:0], b.ledger[:0]
 	for _, s := range plan.selections {
 		b.filters = append(b.filters, s.NewFilter())
 	}
+	b.key, b.prefix, b.version = []byte(base.RowKey(plan.Kind.Table, nil)), len(of.Span.Prefix()), 0
 	b.index.Reset()
 	b.rows.Reset()
 	b.rows.Expect(of.Totals.Rows, of.Totals.In[base.CSV].Bytes)
@@ -40,11 +43,11 @@ func (b *Builder) Add(version base.Timestamp, row schema.Row) {
 	table, order := b.plan.Table, b.plan.order
 	whole := table.Measure(row)
 	b.header.Totals.Add(whole)
-	b.header.Newest = max(b.header.Newest, version)
+	b.header.RowBytes += int64(len(row))
 
-	b.scratch = table.AppendKey(b.scratch[:0], row)
-	b.ledger = binary.LittleEndian.AppendUint64(appendCounted(b.ledger, b.scratch), uint64(version))
-	b.ledger = appendSize(b.ledger, whole.In[base.CSV])
+	b.key = table.AppendKey(b.key[:piece.TableKeyLen], row)
+	b.ledger = binary.AppendVarint(appendCounted(b.ledger, b.key[b.prefix:]), int64(version-b.version))
+	b.ledger, b.version = appendSize(b.ledger, whole.In[base.CSV]), version
 
 	b.scratch = table.AppendStub(b.scratch[:0], order, row)
 	b.entry = appendCounted(b.entry[:0], b.scratch)
@@ -61,21 +64,29 @@ func (b *Builder) Add(version base.Timestamp, row schema.Row) {
 	b.index.Add(b.sortKey, b.entry)
 }
 
-// Finish returns the file's bytes, which are valid until the next begins. It calls worked as [sorted.Builder.Finish] does.
-func (b *Builder) Finish(now time.Time, worked func(bytes int) error) (Header, []byte, error) {
+// Finish returns the file's bytes, which are valid until the next begins. newest is [Header.Newest]. It calls giveWay and worked as [sorted.Builder.FinishAsColumns] does.
+func (b *Builder) Finish(now time.Time, newest base.Timestamp, giveWay func(), worked func(bytes int) error) (Header, []byte, error) {
 	h, out := &b.header, &b.made
-	h.Built, out.Frames, out.Index = now, out.Frames[:0], out.Index[:0]
-	var ends [2]int // of the directories
-	for i, batch := range []*sorted.Builder{&b.rows, &b.index} {
-		if err := batch.Finish(out, worked); err != nil {
-			return Header{}, nil, err
+	h.Built, h.Newest, out.Frames, out.Index = now, newest, out.Frames[:0], out.Index[:0]
+	finishRows := b.rows.Finish
+	if h.Columns {
+		finishRows = func(out *piece.Buffer, worked func(int) error) error {
+			return b.rows.FinishAsColumns(b.plan.Table, out, giveWay, worked)
 		}
-		h.Ends, ends[i] = append(h.Ends, int64(len(out.Frames))), len(out.Index)
 	}
+	if err := finishRows(out, worked); err != nil {
+		return Header{}, nil, err
+	}
+	rowsDirectoryEnd := len(out.Index)
+	h.Ends = append(h.Ends, int64(len(out.Frames)))
+	if err := b.index.Finish(out, worked); err != nil {
+		return Header{}, nil, err
+	}
+	h.Ends = append(h.Ends, int64(len(out.Frames)))
 	frame := func(held []byte) {
 		out.Frames = out.Frames.Append(len(held), func(dst []byte) []byte { return append(dst, held...) })
 	}
-	for _, held := range [][]byte{out.Index[:ends[0]], out.Index[ends[0]:], b.ledger} {
+	for _, held := range [][]byte{out.Index[:rowsDirectoryEnd], out.Index[rowsDirectoryEnd:], b.ledger} {
 		frame(held)
 		h.Ends = append(h.Ends, int64(len(out.Frames)))
 	}
@@ -90,8 +101,12 @@ func appendCounted(dst, b []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
 }
 
+// appendSize appends twice the length, plus one if the checksum needs eight bytes and not four. Only a row with several lines of CSV does.
 func appendSize(dst []byte, s base.Size) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.Bytes)), s.Checksum)
+	if s.Checksum>>32 != 0 {
+		return binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, uint64(s.Bytes)<<1|1), s.Checksum)
+	}
+	return binary.LittleEndian.AppendUint32(binary.AppendUvarint(dst, uint64(s.Bytes)<<1), uint32(s.Checksum))
 }
 
 // cutCounted and cutSize trust b, which has passed its check.
@@ -101,9 +116,11 @@ func cutCounted(b []byte) (first, rest []byte) {
 }
 
 func cutSize(b []byte) (_ base.Size, rest []byte) {
-	bytes, n := binary.Uvarint(b)
-	checksum, m := binary.Uvarint(b[n:])
-	return base.Size{Bytes: int64(bytes), Checksum: checksum}, b[n+m:]
+	head, n := binary.Uvarint(b)
+	if head&1 != 0 {
+		return base.Size{Bytes: int64(head >> 1), Checksum: binary.LittleEndian.Uint64(b[n:])}, b[n+8:]
+	}
+	return base.Size{Bytes: int64(head >> 1), Checksum: uint64(binary.LittleEndian.Uint32(b[n:]))}, b[n+4:]
 }
 
 // Entry is what the index has for a row.
@@ -115,35 +132,13 @@ func (e Entry) Stub() schema.Row {
 	return stub
 }
 
-// Totals returns the row's by one of the file's projections, given by its position.
-func (e Entry) Totals(projection int) base.Totals {
-	totals := base.Totals{Rows: 1}
-	_, rest := cutCounted(e)
+// Cut returns the stub, and the row's totals by one of the file's projections, which is given by its position.
+func (e Entry) Cut(projection int) (stub schema.Row, totals base.Totals) {
+	stub, rest := cutCounted(e)
 	for range projection + 1 {
 		totals.In[base.NDJSON], rest = cutSize(rest)
 		totals.In[base.CSV], rest = cutSize(rest)
 	}
-	return totals
-}
-
-// Ledger steps through a file's rows in key order.
-type Ledger struct {
-	rest   []byte
-	number int32
-}
-
-// Find returns the number of the row that has a key, without its table, and a version, and that row's size as CSV. Each key must be above the last.
-func (l *Ledger) Find(key []byte, version base.Timestamp) (number int32, csv base.Size, found bool) {
-	for len(l.rest) > 0 {
-		listed, rest := cutCounted(l.rest)
-		if string(listed) > string(key) {
-			break
-		}
-		csv, l.rest = cutSize(rest[8:])
-		l.number++
-		if string(listed) == string(key) {
-			return l.number - 1, csv, base.Timestamp(binary.LittleEndian.Uint64(rest)) == version
-		}
-	}
-	return 0, base.Size{}, false
+	totals.Rows = 1
+	return stub, totals
 }

@@ -10,9 +10,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 9
 	// string "Kind"
-	o = append(o, 0x87, 0xa4, 0x4b, 0x69, 0x6e, 0x64)
+	o = append(o, 0x89, 0xa4, 0x4b, 0x69, 0x6e, 0x64)
 	// map header, size 3
 	// string "Table"
 	o = append(o, 0x83, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
@@ -51,6 +51,9 @@ func (z *Header) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Totals")
 		return
 	}
+	// string "RowBytes"
+	o = append(o, 0xa8, 0x52, 0x6f, 0x77, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.RowBytes)
 	// string "Newest"
 	o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74)
 	o, err = z.Newest.MarshalMsg(o)
@@ -58,6 +61,9 @@ func (z *Header) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Newest")
 		return
 	}
+	// string "Columns"
+	o = append(o, 0xa7, 0x43, 0x6f, 0x6c, 0x75, 0x6d, 0x6e, 0x73)
+	o = msgp.AppendBool(o, z.Columns)
 	// string "Built"
 	o = append(o, 0xa5, 0x42, 0x75, 0x69, 0x6c, 0x74)
 	o = msgp.AppendTime(o, z.Built)
@@ -164,10 +170,22 @@ func (z *Header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Totals")
 				return
 			}
+		case "RowBytes":
+			z.RowBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RowBytes")
+				return
+			}
 		case "Newest":
 			bts, err = z.Newest.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Newest")
+				return
+			}
+		case "Columns":
+			z.Columns, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Columns")
 				return
 			}
 		case "Built":
@@ -213,7 +231,7 @@ func (z *Header) Msgsize() (s int) {
 	for za0001 := range z.Projections {
 		s += msgp.StringPrefixSize + len(string(z.Projections[za0001]))
 	}
-	s += 7 + z.Totals.Msgsize() + 7 + z.Newest.Msgsize() + 6 + msgp.TimeSize + 5 + msgp.ArrayHeaderSize + (len(z.Ends) * (msgp.Int64Size))
+	s += 7 + z.Totals.Msgsize() + 9 + msgp.Int64Size + 7 + z.Newest.Msgsize() + 8 + msgp.BoolSize + 6 + msgp.TimeSize + 5 + msgp.ArrayHeaderSize + (len(z.Ends) * (msgp.Int64Size))
 	return
 }
 

@@ -4,12 +4,13 @@
 //
 //	file    = rows | index | their two directories | ledger | header | length of the header (4) | mark (8)
 //	entry   = length of stub | stub | (NDJSON's length | its checksum | CSV's length | its checksum) for each projection
-//	ledger  = (length of key | key | version (8) | CSV's length | its checksum) for each row, in key order
+//	ledger  = (length of key | key | version less the last | CSV's length | its checksum) for each row, in key order
 //
-// The rows are a [sorted] batch, and the index is another, with an entry for each row. Each other part is one frame. Numbers are varints, or else little-endian.
+// The rows are a [sorted] batch, in columns if room is short, and the index is another, with an entry for each row. Each other part is one frame.
+// Numbers are varints, and keys leave out what all of the file's span has in common. While the node runs, a file also has a [Log] of the writes since.
 //
 // Invariants:
-//   - A row is taken for an instant's only if the replica has its key at its version then, and only if all of a piece's rows then match the write path's totals.
+//   - A row is taken for an instant's only if the log has no write to its key up to then, or the replica has it at its version, and only if all of a piece's rows then match the write path's totals.
 //   - A file never changes, and any may be removed at any time. So none is synced, and one that cannot be read, or has another mark, is removed.
 package standing
 
@@ -20,6 +21,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/patch"
@@ -27,7 +29,7 @@ import (
 )
 
 // mark ends a file. It must change with the layout of a file, a sorted batch or a row, and with the text of an export.
-const mark = "TMSTAND1"
+const mark = "TMSTAND2"
 
 const footerBytes = 4 + len(mark)
 
@@ -49,14 +51,22 @@ var ErrGone = errors.New("a file of the standing copy is gone")
 // OrderName returns what a [Kind] has for an order.
 func OrderName(order schema.Order) string { return fmt.Sprint(order) }
 
-// File is one that has been built. It never changes.
+// File is one that has been built. Its bytes never change.
 type File struct {
 	Header
 	// Name is one that no other file ever has.
 	Name  string
 	path  string
 	bytes int64
+
+	log     atomic.Pointer[Log]
+	removed atomic.Bool
 }
+
+// Log returns the file's, which may have ended, or nil.
+func (f *File) Log() *Log { return f.log.Load() }
+
+func (h *Header) weight() int64 { return h.RowBytes + rowWeight*h.Totals.Rows }
 
 func (h *Header) stretch(p part) patch.Stretch {
 	if p == 0 {
@@ -84,14 +94,13 @@ func (f *File) read(dst piece.Frames, p part, stretches patch.Layout) (piece.Fra
 	return dst, dst[had:].Check(dst[had:].PlainLen())
 }
 
-// readWhole returns what a part of one frame holds.
-func (f *File) readWhole(p part) ([]byte, error) {
+// readWhole returns what a part of one frame holds, which it reads into room.
+func (f *File) readWhole(room *piece.Frames, p part) (_ []byte, err error) {
 	s := f.stretch(p)
-	frames, err := f.read(nil, p, patch.Layout{{End: s.End - s.Start}})
-	if err != nil || len(frames) == 0 {
+	if *room, err = f.read((*room)[:0], p, patch.Layout{{End: s.End - s.Start}}); err != nil || len(*room) == 0 {
 		return nil, err
 	}
-	held, _, _ := frames.Cut()
+	held, _, _ := room.Cut()
 	return held, nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/sorted"
 	"github.com/quarrytide/tidemark/internal/system/memory"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // Folder is the name of the files' folder, within the cache's.
@@ -26,6 +28,9 @@ const Folder = "standing"
 
 // keptDirectories bounds those that are in memory. Most have a few kilobytes.
 const keptDirectories = 2048
+
+// The logs of a node with ample memory may have mostHeld bytes there before any is written, and those of any node leastHeld.
+const mostHeld, leastHeld = 64 << 20, 4 << 20
 
 // ErrNoRoom means that a file would take the copies past their limit.
 var ErrNoRoom = errors.New("there is no room for the standing copy")
@@ -38,7 +43,13 @@ type Files struct {
 
 	mu           sync.RWMutex
 	kinds        map[Kind][]*File // in key order, and none overlaps another
+	logs         map[*Log]bool
 	bytes, limit int64
+
+	held     atomic.Int64 // bytes that the logs have in memory
+	mostHeld int64
+	crowded  chan struct{}
+	spilling wait.Mutex
 }
 
 type directoryID struct {
@@ -52,13 +63,16 @@ func Open(dir string, scale memory.Scale, log *slog.Logger) (*Files, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Files{dir: dir, log: log, directories: directories, kinds: map[Kind][]*File{}, limit: math.MaxInt64}
+	s := &Files{
+		dir: dir, log: log, directories: directories, kinds: map[Kind][]*File{}, logs: map[*Log]bool{}, limit: math.MaxInt64,
+		mostHeld: max(scale.Bytes(mostHeld), leastHeld), crowded: make(chan struct{}, 1),
+	}
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return s, os.RemoveAll(dir)
 	}
 	for _, entry := range entries {
-		f := s.named(entry.Name())
+		f := &File{Name: entry.Name(), path: filepath.Join(dir, entry.Name())}
 		if f.load() == nil {
 			s.insert(f)
 		} else if err := os.RemoveAll(f.path); err != nil {
@@ -68,7 +82,7 @@ func Open(dir string, scale memory.Scale, log *slog.Logger) (*Files, error) {
 	return s, nil
 }
 
-func (s *Files) named(name string) *File { return &File{Name: name, path: filepath.Join(s.dir, name)} }
+func (s *Files) newPath() string { return filepath.Join(s.dir, rand.Text()) }
 
 func (f *File) load() error {
 	file, err := os.Open(f.path)
@@ -85,7 +99,15 @@ func (f *File) load() error {
 	return err
 }
 
-// Bytes returns the size of the files.
+// IsTightFor reports whether copies of so much NDJSON might not fit, with their logs, unless they are packed as columns.
+// That halves their size, but takes three times as long to build, and adds about a third to the cost of each slice. See journal/standing-copy.md.
+func (s *Files) IsTightFor(textBytes int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return textBytes > s.limit
+}
+
+// Bytes returns the size of the files and their logs.
 func (s *Files) Bytes() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -113,25 +135,31 @@ func (s *Files) SetLimit(bytes int64) {
 	}
 }
 
-// Add makes a file of what a [Builder] has returned, in place of those that it overlaps. write puts the bytes into it.
-func (s *Files) Add(h Header, bytes int64, write func(*os.File) error) error {
-	f := s.named(rand.Text())
-	f.Header, f.bytes = h, bytes
-	if !s.HasRoom(bytes) {
+// Add makes a file of what a [Builder] has returned, in place of those that it overlaps. The log began with the rows that it was built of.
+func (s *Files) Add(h Header, data []byte, log *Log, write Writer) error {
+	f := &File{Header: h, path: s.newPath(), bytes: int64(len(data))}
+	f.Name = filepath.Base(f.path)
+	if err := s.write(f.path, data, 0, write); err != nil {
+		_ = os.Remove(f.path) // there may be none
+		return err
+	}
+	s.SetLog(f, log)
+	s.insert(f)
+	return nil
+}
+
+func (s *Files) write(path string, data []byte, at int64, write Writer) error {
+	if !s.HasRoom(int64(len(data))) {
 		return ErrNoRoom
 	}
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(write(file), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(f.path))
-	}
-	s.insert(f)
-	return nil
+	return errors.Join(write(file, data, at), file.Close())
 }
 
 func (s *Files) insert(f *File) {
@@ -185,6 +213,8 @@ func (s *Files) Remove(f *File) { s.Retain(func(other *File) bool { return other
 // unlink deletes files that are no longer listed.
 func (s *Files) unlink(files []*File) {
 	for _, f := range files {
+		f.removed.Store(true)
+		f.Log().End()
 		if err := os.Remove(f.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			s.log.Warn("could not remove a file of the standing copy", "error", err)
 		}
@@ -203,15 +233,6 @@ func (s *Files) Discard(f *File, cause error) error {
 	return fmt.Errorf("%w: %w", ErrGone, cause)
 }
 
-// Ledger returns a file's.
-func (s *Files) Ledger(f *File) (Ledger, error) {
-	encoded, err := f.readWhole(ledgerPart)
-	if err != nil {
-		return Ledger{}, s.Discard(f, err)
-	}
-	return Ledger{rest: encoded}, nil
-}
-
 // Query asks for the bins that [sorted.Directory.Find] finds.
 type Query struct {
 	SortKeys []base.Span
@@ -227,7 +248,7 @@ func (s *Files) Bins(f *File, q Query) (piece.Frames, error) {
 	}
 	directory, known := s.directories.Get(id)
 	if !known {
-		encoded, err := f.readWhole(id.part)
+		encoded, err := f.readWhole(new(piece.Frames), id.part)
 		if err != nil {
 			return nil, s.Discard(f, err)
 		}

@@ -24,7 +24,9 @@ type Header struct {
 	// Projections are those by which each row has been measured.
 	Projections []schema.Projection
 	Totals      base.Totals    // of its rows, with all columns
-	Newest      base.Timestamp // of their versions
+	RowBytes    int64          // as they are stored
+	Newest      base.Timestamp // no write to its range had been later
+	Columns     bool           // its rows are packed as columns
 	Built       time.Time
 	// Ends has the offset at which each [part] ends.
 	Ends []int64

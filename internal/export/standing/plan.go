@@ -15,7 +15,7 @@ import (
 const (
 	// A table has copies in the orders that most of its grants test, each measured by the projections that most of those show.
 	mostOrders, mostProjections = 2, 4
-	// lead is how long before a scheduled snapshot its tables' copies are kept up.
+	// lead is how long before a scheduled snapshot its tables' copies are built, and how long after it they are kept.
 	lead = 3 * time.Hour
 )
 
@@ -26,6 +26,8 @@ type Plan struct {
 	Projections []schema.Projection
 	// Dormant says that the table has schedules, and that none is due soon. Nothing is built then.
 	Dormant bool
+	// Over says that none was due lately either, and that the table has no measured export. A file is then kept only for as long as its rows do not change.
+	Over bool
 
 	order      schema.Order
 	selections []*schema.Selection // one with each projection
@@ -48,11 +50,18 @@ func Plans(v *meta.View, now time.Time) (plans []*Plan) {
 	for table, selections := range granted {
 		for _, alike := range commonest(selections, mostOrders, func(s *schema.Selection) string { return OrderName(orderOf(s)) }) {
 			plan := NewPlan(table.ID, alike)
-			plan.Dormant = isDormant(v.Schedules, table.Schema.Definition().Name, now)
+			var last time.Time
+			plan.Dormant, last = isDormant(v.Schedules, table.Schema.Definition().Name, now)
+			plan.Over = plan.Dormant && now.Sub(last) > lead && !IsSliced(v, table.ID)
 			plans = append(plans, plan)
 		}
 	}
 	return plans
+}
+
+// IsSliced reports whether a table has a measured export.
+func IsSliced(v *meta.View, table base.TableID) bool {
+	return v.FindServed(func(e *meta.Export) bool { return e.Table == table && e.Recipe != nil }) != nil
 }
 
 // NewPlan returns the plan for some selections of a table, which have one order.
@@ -83,16 +92,20 @@ func commonest[Name ~string](selections []*schema.Selection, most int, name func
 	return largest
 }
 
-func isDormant(schedules []meta.Schedule, table string, now time.Time) (dormant bool) {
+// isDormant also returns when the last of a dormant table's schedules was due.
+func isDormant(schedules []meta.Schedule, table string, now time.Time) (dormant bool, last time.Time) {
 	for _, s := range schedules {
 		if !slices.Contains(s.Tables, table) {
 			continue
 		}
 		times, err := timetable.Parse(s.Cron, s.TimeZone)
 		if err != nil || times.Upcoming(s.Last, now).Before(now.Add(lead)) {
-			return false
+			return false, last
 		}
 		dormant = true
+		if s.Last.After(last) {
+			last = s.Last
+		}
 	}
-	return dormant
+	return dormant, last
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/sorted"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
@@ -44,8 +45,10 @@ func rowOf(id int) schema.Row {
 	return must.Get(table.ParseRow(nil, fmt.Appendf(nil, `{"id":%d,"memo":"two\nlines %d","tenant":%d,"region":7}`, id, id, id%3)))
 }
 
+func keyOf(id int) base.Key { return base.RowKey(1, table.AppendKey(nil, rowOf(id))) }
+
 func extentOf(from, to int) (e base.Extent) {
-	e.Span = base.Span{Start: base.RowKey(1, table.AppendKey(nil, rowOf(from))), End: base.RowKey(1, table.AppendKey(nil, rowOf(to)))}
+	e.Span = base.Span{Start: keyOf(from), End: keyOf(to)}
 	for id := from; id < to; id++ {
 		e.Totals.Add(table.Measure(rowOf(id)))
 	}
@@ -54,21 +57,25 @@ func extentOf(from, to int) (e base.Extent) {
 
 func build(p *Plan, from, to int) (Header, []byte) {
 	var b Builder
-	b.Begin(p, extentOf(from, to))
+	b.Begin(p, extentOf(from, to), false)
 	for id := from; id < to; id++ {
 		b.Add(base.Timestamp(id), rowOf(id))
 	}
-	h, data, err := b.Finish(noon, func(int) error { return nil })
+	h, data, err := b.Finish(noon, base.Timestamp(to), func() {}, func(int) error { return nil })
 	must.Do(err)
 	return h, data
 }
 
+func write(f *os.File, p []byte, at int64) error {
+	_, err := f.WriteAt(p, at)
+	return err
+}
+
 func add(s *Files, p *Plan, from, to int) error {
 	h, data := build(p, from, to)
-	return s.Add(h, int64(len(data)), func(f *os.File) error {
-		_, err := f.Write(data)
-		return err
-	})
+	log := s.NewLog(p, extentOf(from, to))
+	log.Begin(0, h.Newest)
+	return s.Add(h, data, log, write)
 }
 
 func open(dir string) *Files {
@@ -89,8 +96,8 @@ func TestAnIndexHasEachRowsTotalsByEachProjection(t *testing.T) {
 		_, keys := selection.Order()
 		frames := must.Get(s.Bins(f, Query{SortKeys: keys, To: math.MaxInt64, Entries: true}))
 		must.Do(new(sorted.Reader).ReadNumbered(frames, 0, math.MaxInt64, func(entry schema.Row) error {
-			if filter.Passes(Entry(entry).Stub()) {
-				got.Add(Entry(entry).Totals(i))
+			if stub, totals := Entry(entry).Cut(i); filter.Passes(stub) {
+				got.Add(totals)
 			}
 			return nil
 		}))
@@ -101,7 +108,7 @@ func TestAnIndexHasEachRowsTotalsByEachProjection(t *testing.T) {
 // A file that an earlier release has left must be read as it was meant, or not at all.
 func TestTheMarkChangesWithTheLayout(t *testing.T) {
 	_, data := build(planOf(where("tenant"), where("tenant", "id", "region")), 0, 1)
-	must.Equal(t, "the file", fmt.Sprintf("%s %.8x", mark, sha256.Sum256(data)), "TMSTAND1 0f938bcd427b7bde")
+	must.Equal(t, "the file", fmt.Sprintf("%s %.8x", mark, sha256.Sum256(data)), "TMSTAND2 a133fa61bd9962c5")
 }
 
 func TestEveryDamagedByteIsFound(t *testing.T) {
@@ -113,7 +120,7 @@ func TestEveryDamagedByteIsFound(t *testing.T) {
 		must.Do(os.WriteFile(dir+"/file", damaged, 0o600))
 		s := open(dir)
 		for _, f := range s.Overlapping(p.Kind, base.TableSpan(1)) {
-			_, err := s.Ledger(f)
+			_, err := s.Ledger(f, new(Room))
 			_, rowsErr := s.Bins(f, Query{SortKeys: sorted.AllKeys, To: 3})
 			_, indexErr := s.Bins(f, Query{SortKeys: sorted.AllKeys, To: 3, Entries: true})
 			must.Equal(t, fmt.Sprint("a reader fails for byte ", at), errors.Is(errors.Join(err, rowsErr, indexErr), ErrGone), true)
@@ -136,33 +143,50 @@ func TestFilesReplaceThoseThatTheyOverlapAndKeepToTheirLimit(t *testing.T) {
 }
 
 func TestASurvey(t *testing.T) {
-	p := planOf(where("tenant"))
-	h, _ := build(p, 0, 100)
-	whole, halves := []base.Extent{extentOf(0, 100)}, []base.Extent{extentOf(0, 50), extentOf(50, 100)}
-	having := func(rows int64) []base.Extent {
-		changed := extentOf(0, 100)
-		changed.Totals.Rows, changed.Totals.In[base.CSV].Checksum = rows, 1
-		return []base.Extent{changed}
-	}
+	const rows = 10_000
+	p, over := planOf(where("tenant")), planOf(where("tenant"))
+	over.Over = true
+	whole, halves, changed := []base.Extent{extentOf(0, rows)}, []base.Extent{extentOf(0, rows/2), extentOf(rows/2, rows)}, []base.Extent{extentOf(0, rows)}
+	changed[0].Totals.In[base.CSV].Checksum++
+	type counts struct{ wanted, unlogged, bloated, expired int }
 	for name, c := range map[string]struct {
-		plan            *Plan
-		segments        []base.Extent
-		age             time.Duration
-		percentLater    int64
-		wanted, expired int
+		plan             *Plan
+		segments         []base.Extent
+		age              time.Duration
+		written, repeats int
+		untold           bool
+		counts
 	}{
-		"nothing has changed for days": {plan: p, segments: halves, age: 100 * time.Hour},
-		"a few rows have changed":      {plan: p, segments: having(100), percentLater: 20},
-		"many have":                    {plan: p, segments: having(100), percentLater: 30, wanted: 1},
-		"many have been deleted":       {plan: p, segments: having(70), wanted: 1},
-		"many have been inserted":      {plan: p, segments: having(150), wanted: 1},
-		"one was deleted long ago":     {plan: p, segments: having(99), age: MaxAge + 1, wanted: 1, expired: 1},
-		"the range has split":          {plan: p, segments: halves[:1], wanted: 1},
-		"the range cannot be read":     {plan: p, age: MaxAge + 1, expired: 1},
-		"a grant has other columns":    {plan: planOf(where("tenant", "id")), segments: whole, wanted: 1},
+		"nothing has changed for days":    {plan: p, segments: halves, age: 100 * time.Hour},
+		"nor since a restart":             {plan: p, segments: halves, age: 100 * time.Hour, untold: true, counts: counts{unlogged: 1}},
+		"something has since a restart":   {plan: p, segments: changed, untold: true, counts: counts{unlogged: 1}},
+		"a few rows have changed":         {plan: p, segments: changed, written: rows / 5},
+		"many have":                       {plan: p, segments: changed, written: rows / 3, counts: counts{wanted: 1}},
+		"one has, over and over":          {plan: p, segments: changed, repeats: rows, counts: counts{bloated: 1}},
+		"most have, over and over":        {plan: p, segments: changed, written: rows, repeats: rows, counts: counts{wanted: 1}},
+		"one changed a while ago":         {plan: p, segments: changed, written: 1, age: 2 * time.Hour, counts: counts{wanted: 1}},
+		"one changed and changed back":    {plan: p, segments: whole, written: 1, age: 2 * time.Hour, counts: counts{wanted: 1}},
+		"one changed long ago":            {plan: p, segments: changed, written: 1, age: MaxAge + time.Hour, counts: counts{wanted: 1, expired: 1}},
+		"one has, and the night is over":  {plan: over, segments: changed, written: 1, counts: counts{wanted: 1, expired: 1}},
+		"none has, and the night is over": {plan: over, segments: whole},
+		"the range has split":             {plan: p, segments: halves[:1], untold: true, counts: counts{wanted: 1}},
+		"the range cannot be read":        {plan: p, age: MaxAge + time.Hour, untold: true, counts: counts{expired: 1}},
+		"a grant has other columns":       {plan: planOf(where("tenant", "id")), segments: whole, counts: counts{wanted: 1}},
 	} {
-		got := c.plan.Survey(c.segments, []*File{{Header: h}}, noon.Add(c.age), func(base.Span, base.Timestamp) (int64, int64) { return 100, c.percentLater })
-		must.Equal(t, name, [2]int{len(got.Wanted), len(got.Expired)}, [2]int{c.wanted, c.expired})
+		s := open(t.TempDir())
+		must.Do(add(s, p, 0, rows))
+		files := s.Overlapping(p.Kind, base.TableSpan(1))
+		files[0].Built = time.Now()
+		for i := range c.written + c.repeats {
+			old := ranges.Version{TS: 1, Row: rowOf(i % rows)}
+			if i >= c.written {
+				old.TS = rows + 1
+			}
+			files[0].Log().Note(keyOf(i%rows), old, rows+2, old.Row)
+		}
+		by := Surveyor{Now: time.Now().Add(c.age), Patience: time.Hour, FileBytes: sorted.BatchBytes}
+		got := by.Survey(c.plan, c.segments, files, func(*Log) bool { return !c.untold })
+		must.Equal(t, name, counts{len(got.Wanted), len(got.Unlogged), len(got.Bloated), len(got.Expired)}, c.counts)
 	}
 }
 
@@ -178,6 +202,8 @@ func TestPlansFollowGrantsAndSchedules(t *testing.T) {
 
 	catalog.Schedules = []meta.Schedule{{Tables: []string{"ledger"}, Cron: "0 22 * * *", TimeZone: "UTC", Last: noon.Add(-14 * time.Hour)}}
 	must.Equal(t, "dormant at noon", Plans(meta.NewView(catalog), noon)[0].Dormant, true)
+	must.Equal(t, "over at noon", Plans(meta.NewView(catalog), noon)[0].Over, true)
+	must.Equal(t, "over in the night", Plans(meta.NewView(catalog), noon.Add(-13*time.Hour))[0].Over, false)
 	must.Equal(t, "dormant in the evening", Plans(meta.NewView(catalog), noon.Add(8*time.Hour))[0].Dormant, false)
 }
 

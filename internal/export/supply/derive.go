@@ -35,8 +35,8 @@ type measurementID struct {
 // A small slice has a few kilobytes in each, which take far less time than a request does.
 const FurtherBytes = 2 << 20
 
-// indexedRanks is how many ranks earlier a slice is measured from an index. That takes about a sixteenth of the time of making its pieces.
-const indexedRanks = 4
+// indexedRanks is how many ranks earlier a slice is measured from an index. All slices together then take about as long as the fold that they share, so it is as early as that.
+const indexedRanks = 10
 
 var errNotSorted = errors.New("the section has yet to be sorted")
 
@@ -211,7 +211,7 @@ func (s *Supplier) batchesOf(ctx context.Context, req piece.Request) (_ *Recipe,
 		if p.Totals.Rows == 0 {
 			continue
 		}
-		has, onto := recipe.mayHave(p), fileWith(files, p)
+		has, onto := recipe.mayHave(p), fileWith(files, req.TS, p)
 		if onto != current.onto {
 			finish()
 		}
@@ -226,7 +226,7 @@ func (s *Supplier) batchesOf(ctx context.Context, req piece.Request) (_ *Recipe,
 		end += sorted.Weight(p.Totals)
 		full := end/sorted.BatchBytes != start/sorted.BatchBytes
 		if onto != nil { // a file is one batch, unless its keys have gained many rows
-			full = sorted.Weight(current.Totals) > sorted.BatchBytes
+			full = sorted.Weight(current.Totals) > sorted.Weight(onto.Totals)+sorted.BatchBytes
 		}
 		if !has || full {
 			finish()

@@ -3,7 +3,6 @@ package supply
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -17,7 +16,7 @@ import (
 )
 
 // A node remembers so many directories of sorted batches, of up to so many bytes. A small slice's own rows in a sorted batch are often shorter than its directory.
-const keptDirectories, keptDirectoryBytes = 1024, 64 << 10
+const keptDirectories, keptDirectoryBytes = 1024, 128 << 10
 
 // sortedID names a sorted batch.
 type sortedID struct {
@@ -46,51 +45,67 @@ func (s *Supplier) filterBatch(ctx context.Context, req piece.Request, recipe *R
 		return err
 	}
 	filter, filtering, asked := recipe.NewFilter(), s.pacer.NewMeter(pace.Filtering), req.Rest()
-	key, all := []byte(base.RowKey(req.From.Table(), nil)), overlap(asked, from.Span) == from.Span
-	length := 0
-	keep := func(row schema.Row) (bool, error) {
-		kept := filter.Passes(row)
-		if kept && !all {
-			key = recipe.Source().AppendKey(key[:piece.TableKeyLen], row)
-			kept = string(asked.Start) <= string(key) && string(key) < string(asked.End)
-		}
-		if kept {
-			length += len(row) + binary.MaxVarintLen16
-		}
-		return kept, filtering.Add(ctx, len(row))
-	}
 	changes := changeMerger{filter: filter, yield: to.row}
-	project := func(row schema.Row) error {
-		if length > 0 {
-			to.expect(length)
-			length = 0
-		}
-		if recipe.since != 0 {
-			return changes.add(row)
-		}
-		return to.row(filter.Project(row))
+	own := sorted.Bins{Frames: at.bins.Frames, Passes: filter.Passes, BySortKey: recipe.bySortKey, Yield: changes.add}
+	if recipe.since == 0 {
+		own.Yield = func(row schema.Row) error { return to.row(filter.Project(row)) }
 	}
-	inherited := sorted.Bins{Keep: keep, Yield: project}
+	if overlap(asked, from.Span) != from.Span {
+		own.Compare = placeIn(asked, recipe.Source())
+	}
+	inherited := own
+	inherited.Frames = nil
 	if from.onto != nil {
-		projection := slices.Index(from.onto.Projections, recipe.projection)
 		query := standing.Query{SortKeys: recipe.sortKeys, Entries: to.measured != nil && from.isIndexed(recipe)}
 		query.From, query.To = fold.Bounds(from.numbers(asked))
+		if query.Entries {
+			inherited = entriesLike(own, slices.Index(from.onto.Projections, recipe.projection), to)
+		} else if from.onto.Columns {
+			inherited.Columns = recipe.standingRows
+		}
 		if inherited.Frames, err = s.standingBins(ctx, from.onto, query); err != nil {
 			return err
 		}
 		defer piece.SpareBins.Put(inherited.Frames)
-		if query.Entries {
-			inherited.Keep = func(entry schema.Row) (bool, error) { return keep(standing.Entry(entry).Stub()) }
-			inherited.Yield = func(entry schema.Row) error {
-				to.measured(standing.Entry(entry).Stub(), standing.Entry(entry).Totals(projection))
-				return nil
-			}
-		}
 	}
-	if err := at.reader.Read(sorted.Bins{Frames: at.bins.Frames, Keep: keep, Yield: project}, inherited, fold); err != nil {
+	length, err := at.reader.Load(own, inherited, fold, func(bytes int) error { return filtering.Add(ctx, bytes) })
+	if err != nil {
+		return err
+	}
+	to.expect(length)
+	if err := at.reader.Merge(own, inherited, fold); err != nil {
 		return err
 	}
 	return errors.Join(changes.finishKey(nil), filtering.Finish(ctx))
+}
+
+// placeIn returns a [sorted.Bins.Compare] for a span.
+func placeIn(span base.Span, table *schema.Table) func(schema.Row) int {
+	key := []byte(base.RowKey(span.Start.Table(), nil))
+	return func(row schema.Row) int {
+		key = table.AppendKey(key[:piece.TableKeyLen], row)
+		switch {
+		case string(key) < string(span.Start):
+			return -1
+		case string(key) < string(span.End):
+			return 0
+		}
+		return 1
+	}
+}
+
+// entriesLike returns how to read an index, so that it gives the totals of the rows that would have been read otherwise.
+func entriesLike(rows sorted.Bins, projection int, to taker) sorted.Bins {
+	entries := sorted.Bins{BySortKey: rows.BySortKey}
+	entries.Passes = func(entry schema.Row) bool { return rows.Passes(standing.Entry(entry).Stub()) }
+	if rows.Compare != nil {
+		entries.Compare = func(entry schema.Row) int { return rows.Compare(standing.Entry(entry).Stub()) }
+	}
+	entries.Yield = func(entry schema.Row) error {
+		to.measured(standing.Entry(entry).Cut(projection))
+		return nil
+	}
+	return entries
 }
 
 // loadBins puts on a desk those bins of a sorted batch that may have a request's rows, and returns its fold. It sorts the batch if the cache lacks it.

@@ -5,22 +5,29 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/governor"
 	"github.com/quarrytide/tidemark/internal/export/metrics"
+	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/sorted"
 	"github.com/quarrytide/tidemark/internal/export/standing"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
+type unlimited struct{ pace.Governor }
+
+func (unlimited) Wait(context.Context, governor.Consumer, time.Duration) error { return nil }
+func (unlimited) Limited() bool                                                { return false }
+
 // After a recovery, or in a folder from another cluster, a file may have another row under the same key and version.
-func TestAFileIsDiscardedUnlessItsRowsMatchTheInstantsTotals(t *testing.T) {
+func TestALogAndThenItsFileAreDiscardedUnlessTheirRowsMatchTheInstantsTotals(t *testing.T) {
 	table := must.Get(schema.Compile(schema.Definition{Name: "ledger", PrimaryKey: []string{"id"}, Columns: []schema.Column{
 		{Name: "id", Type: schema.Int64}, {Name: "tenant", Type: schema.Int64},
 	}}))
@@ -34,18 +41,22 @@ func TestAFileIsDiscardedUnlessItsRowsMatchTheInstantsTotals(t *testing.T) {
 	}
 	for tenant, sound := range map[int]bool{1: true, 2: false} {
 		s := &Supplier{standing: must.Get(standing.Open(t.TempDir(), memory.Scale{}, slog.New(slog.DiscardHandler))), metrics: metrics.New(nil, nil, nil)}
+		s.log, s.pacer = slog.New(slog.DiscardHandler), pace.New(unlimited{}, s.metrics)
 		var builder standing.Builder
-		builder.Begin(plan, instant)
+		builder.Begin(plan, instant, false)
 		builder.Add(5, rowOf(tenant))
-		header, data, err := builder.Finish(time.Now(), func(int) error { return nil })
+		header, data, err := builder.Finish(time.Now(), 5, func() {}, func(int) error { return nil })
 		must.Do(err)
-		must.Do(s.standing.Add(header, int64(len(data)), func(f *os.File) error {
-			_, err := f.Write(data)
-			return err
-		}))
+		log := s.standing.NewLog(plan, instant)
+		must.Do(s.standing.Add(header, data, log, s.standingWriter(t.Context())))
 
-		f := must.Get(s.newFolder(s.standing.Overlapping(plan.Kind, instant.Span)[0], table, new(sorted.Builder), nil))
-		folded, err := f.fold(t.Context(), scan, storedRequest(9, instant, 0))
+		// The log has a deletion that the instant does not.
+		f := &folder{Supplier: s, onto: s.standing.Overlapping(plan.Kind, instant.Span)[0], table: table, builder: new(sorted.Builder), scan: scan, writes: log}
+		log.Note(base.RowKey(1, table.AppendKey(nil, rowOf(1))), ranges.Version{}, 7, nil)
+		f.changes, _ = log.Changes(9, new(standing.Room))
+		f.ledger, f.takeCore = must.Get(s.standing.Ledger(f.onto, new(standing.Room))), func() error { return nil }
+		folded, err := f.fold(t.Context(), storedRequest(9, instant, 0))
+		must.Equal(t, "the log has ended", log.Ended(), true)
 		must.Equal(t, "the piece is folded", folded, sound)
 		must.Equal(t, "the file is gone", errors.Is(err, standing.ErrGone) && s.standing.Bytes() == 0, !sound)
 	}

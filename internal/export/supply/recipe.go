@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/standing"
+	"github.com/quarrytide/tidemark/internal/format/columns"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -22,14 +23,16 @@ type Recipe struct {
 	// Keys runs from the first key that it may select to the end of the table.
 	Keys base.Span
 
-	since      base.Timestamp   // of the earlier instant, if it makes changes
-	keys       []base.Span      // outside which it selects nothing
-	tables     [2]*schema.Table // at the two instants of changes
-	order      schema.Order
-	orderName  string
-	kind       standing.Kind     // of the standing copy that can serve it, if any
-	projection schema.Projection // by which an index of that copy can measure it, if any
-	sortKeys   []base.Span       // the same in that order, if there is one
+	since        base.Timestamp   // of the earlier instant, if it makes changes
+	keys         []base.Span      // outside which it selects nothing
+	tables       [2]*schema.Table // at the two instants of changes
+	order        schema.Order
+	bySortKey    bool // it tests only that order's columns
+	orderName    string
+	kind         standing.Kind       // of the standing copy that can serve it, if any
+	projection   schema.Projection   // by which an index of that copy can measure it, if any
+	standingRows *columns.RowDecoder // of that copy's rows
+	sortKeys     []base.Span         // the same in that order, if there is one
 }
 
 var errNoRecipe = errors.New("no active export has that slice")
@@ -59,9 +62,11 @@ func newRecipe(id base.RecipeID, table base.TableID, selection *schema.Selection
 	if len(r.keys) > 0 {
 		r.Keys.Start = r.keys[0].Start
 	}
+	r.bySortKey = r.order != nil && since == 0 && r.GoesBy(r.order)
 	r.orderName = fmt.Sprint(r.order, since)
 	if r.order != nil && since == 0 {
 		r.kind = standing.Kind{Table: table, Revision: r.Source().Revision(), Order: standing.OrderName(r.order)}
+		r.standingRows = columns.NewRowDecoder(r.Source())
 		if r.TestsOnly(r.order) {
 			r.projection = r.Projection()
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/export/sorted"
+	"github.com/quarrytide/tidemark/internal/export/standing"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/contain"
 	"github.com/quarrytide/tidemark/internal/system/memory"
@@ -72,7 +73,8 @@ func (p *place) outranked(ctx context.Context) bool { return p.lane != nil && p.
 // sorter is the memory for sorting one batch, which is more than a piece's.
 type sorter struct {
 	sorted.Builder
-	made piece.Buffer
+	made     piece.Buffer
+	standing standing.Room
 }
 
 var spareSorters memory.Shelf[sorter]
@@ -100,7 +102,7 @@ func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, 
 		defer spareSorters.Put(room)
 		b := &room.made
 		b.Frames, b.Index = b.Frames[:0], b.Index[:0]
-		if err := s.sortBatch(ctx, ts, recipe, from, lane == s.sorting.own, &room.Builder, b); err != nil {
+		if err := s.sortBatch(ctx, ts, recipe, from, lane == s.sorting.own, room); err != nil {
 			return nil, err
 		}
 		s.cache.Add(ctx, whole, piece.Result{Holds: piece.PlainContents(ts, b.Frames.PlainLen())}, b, nil)
@@ -114,8 +116,9 @@ func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, 
 	return err
 }
 
-// sortBatch appends a batch to b, sorted in a recipe's order. If the rows are the node's own, it keeps one core throughout.
-func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, own bool, builder *sorted.Builder, b *piece.Buffer) error {
+// sortBatch makes a batch in room, sorted in a recipe's order. If the rows are the node's own, it keeps one core throughout.
+func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Recipe, from batch, own bool, room *sorter) error {
+	builder := &room.Builder
 	builder.Reset()
 	if from.onto == nil {
 		builder.Expect(from.Totals.Rows, from.Totals.In[base.CSV].Bytes)
@@ -146,11 +149,14 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 	}
 	var core place
 	defer core.leave()
-	scanHere := func(ctx context.Context, req piece.Request, yield func(base.Timestamp, schema.Row) error) (piece.Result, error) {
+	takeCore := func() error {
 		if core.outranked(ctx) {
 			core.leave()
 		}
-		if err := core.enter(ctx, s.renderer.Cores()); err != nil {
+		return core.enter(ctx, s.renderer.Cores())
+	}
+	scanHere := func(ctx context.Context, req piece.Request, yield func(base.Timestamp, schema.Row) error) (piece.Result, error) {
+		if err := takeCore(); err != nil {
 			return piece.Result{}, err
 		}
 		return contain.Value(func() (piece.Result, error) { return s.renderer.EachRow(ctx, table, req, yield) })
@@ -158,12 +164,12 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 	rowsHere := func(ctx context.Context, req piece.Request, yield func(schema.Row) error) (piece.Result, error) {
 		return scanHere(ctx, req, func(_ base.Timestamp, row schema.Row) error { return yield(row) })
 	}
-	folder, err := s.newFolder(from.onto, table, builder, add)
-	if err != nil {
+	folder := &folder{Supplier: s, onto: from.onto, table: table, builder: builder, add: add, scan: scanHere, takeCore: takeCore}
+	if err := folder.open(ts, from.Span, &room.standing); err != nil {
 		return err
 	}
 	for p := range from.pieces {
-		if folded, err := folder.fold(ctx, scanHere, storedRequest(ts, p, 0)); err != nil {
+		if folded, err := folder.fold(ctx, storedRequest(ts, p, 0)); err != nil {
 			return err
 		} else if folded {
 			continue
@@ -198,7 +204,7 @@ func (s *Supplier) sortBatch(ctx context.Context, ts base.Timestamp, recipe *Rec
 		return err
 	}
 	packing := s.pacer.NewMeter(pace.Packing)
-	if err := builder.Finish(b, func(bytes int) error { return packing.Add(ctx, bytes) }); err != nil {
+	if err := builder.Finish(&room.made, func(bytes int) error { return packing.Add(ctx, bytes) }); err != nil {
 		return err
 	}
 	return errors.Join(sorting.Finish(ctx), packing.Finish(ctx))

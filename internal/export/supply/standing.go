@@ -1,12 +1,14 @@
 package supply
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +16,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/cache"
+	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/export/sorted"
@@ -28,32 +31,43 @@ import (
 
 const (
 	// Between two surveys a node rests for surveyEvery, and for surveyRest times as long as the first one took without its building.
-	surveyEvery, surveyRest, maxSurveyRest = 2 * time.Second, 50, 30 * time.Minute
-	// sampledRows is how many of each changed segment's rows a survey reads.
-	sampledRows = 32
+	surveyEvery, surveyRest, maxSurveyRest = 2 * time.Second, 50, time.Minute
 	// One file is built at a time for each so many slots.
 	slotsPerBuilder = 3
+	// mostFileBytes is the [sorted.Weight] of a file where memory is ample. In a shorter one most tenants have too few rows to pack well, or to repay opening it.
+	mostFileBytes = 64 << 20
+	// mostPostponed is how long upkeep waits for a table's exports to end. Some tables always have one.
+	mostPostponed = 3 * time.Hour
 )
 
 var (
-	errSampled = errors.New("the sample is complete")
-	errGrown   = errors.New("the keys have too many rows for one file")
+	errPostponed = errors.New("the work must wait for exports to end, or for room")
+	errGrown     = errors.New("the keys have too many rows for one file")
 
 	spareBuilders memory.Shelf[standing.Builder]
 )
 
 // KeepStanding builds the standing copies that grants call for, and keeps them fresh, until ctx ends.
 func (s *Supplier) KeepStanding(ctx context.Context) {
+	var spiller sync.WaitGroup
+	defer spiller.Wait()
+	spiller.Go(func() { s.keepSpilling(ctx) })
+	k := &keeper{Supplier: s}
 	for rest := surveyEvery; wait.For(ctx, rest) == nil; {
 		began := time.Now()
-		wanted, err := contain.Value(s.surveyStanding)
+		jobs, err := contain.Value(k.survey)
 		s.logPanic(err)
 		rest = surveyEvery + min(surveyRest*time.Since(began), maxSurveyRest)
+		s.metrics.StandingPending.Set(float64(len(jobs)))
 		var builders errgroup.Group
 		builders.SetLimit(int(max(1, s.calls.slots/slotsPerBuilder)))
-		for _, w := range wanted {
+		for _, job := range jobs {
 			builders.Go(func() error {
-				s.logPanic(contain.Call(func() error { return s.buildStanding(ctx, w) })) // the next survey sees any failure
+				err := k.keepUp(ctx, job)
+				s.logPanic(err) // the next survey sees any failure
+				if err == nil {
+					s.metrics.StandingPending.Dec()
+				}
 				return nil
 			})
 		}
@@ -61,37 +75,80 @@ func (s *Supplier) KeepStanding(ctx context.Context) {
 	}
 }
 
-// wantedFile is one that a survey has found to be missing or stale.
-type wantedFile struct {
-	plan *standing.Plan
-	base.Extent
+func (s *Supplier) keepSpilling(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.standing.Crowded():
+			s.standing.Spill(s.standingWriter(ctx))
+		}
+	}
 }
 
-// surveyStanding removes the files that must go, and returns those to build.
-func (s *Supplier) surveyStanding() (wanted []wantedFile, _ error) {
-	v, err := s.source.View()
-	observed, known := s.source.Observed()
+func (s *Supplier) standingWriter(ctx context.Context) standing.Writer {
+	return func(f *os.File, p []byte, at int64) error { return cache.WriteAt(ctx, s.pacer, f, p, at) }
+}
+
+// upkeep is a file that a survey has found to be missing or stale, or to need a new log.
+type upkeep struct {
+	plan *standing.Plan
+	base.Extent
+	logOf  *standing.File // nil if the extent is to be built
+	urgent bool           // it does not wait for exports to end
+}
+
+// keeper is the state of the surveys.
+type keeper struct {
+	*Supplier
+	busySince map[standing.Kind]time.Time // when upkeep began to wait for exports
+	textBytes int64                       // of the rows that the node should have copies of
+}
+
+// survey removes the files that must go, and returns the work to do. That on the ranges whose slices this node serves comes first.
+func (k *keeper) survey() ([]upkeep, error) {
+	v, err := k.source.View()
+	observed, known := k.source.Observed()
 	if err != nil || !known {
 		return nil, err
 	}
 	slices.SortFunc(observed, func(a, b base.Span) int { return strings.Compare(string(a.Start), string(b.Start)) })
-	plans, expired := standing.Plans(v, time.Now()), map[*standing.File]bool{}
+	by := standing.Surveyor{Now: time.Now(), Patience: standing.Patience(k.textBytes), FileBytes: k.standingFileBytes}
+	plans, expired, busySince := standing.Plans(v, by.Now), map[*standing.File]bool{}, map[standing.Kind]time.Time{}
+	var logs, served, spare []upkeep
+	var textBytes int64
 	for _, plan := range plans {
+		since := cmp.Or(k.busySince[plan.Kind], by.Now)
+		overdue := by.Now.Sub(since) > mostPostponed
+		if k.isBusy(v, plan.Kind) && !overdue {
+			busySince[plan.Kind] = since
+		}
 		for _, span := range observedIn(observed, base.TableSpan(plan.Kind.Table)) {
-			survey := s.surveyRange(plan, span)
+			survey, files := k.surveyRange(by, plan, span), &spare
 			for _, f := range survey.Expired {
 				expired[f] = true
 			}
-			for i := 0; i < len(survey.Wanted) && !plan.Dormant; i++ {
-				wanted = append(wanted, wantedFile{plan, survey.Wanted[i]})
+			if plan.Dormant {
+				continue
+			}
+			textBytes += survey.TextBytes
+			for i, f := range slices.Concat(survey.Bloated, survey.Unlogged) {
+				logs = append(logs, upkeep{plan, base.Extent{Span: f.Span, Totals: f.Totals}, f, overdue || i < len(survey.Bloated) && !k.pacer.Limited()})
+			}
+			if len(survey.Wanted) > 0 && k.SectionHome(span).ID == k.source.Self() {
+				files = &served
+			}
+			for _, wanted := range survey.Wanted {
+				*files = append(*files, upkeep{plan: plan, Extent: wanted, urgent: overdue})
 			}
 		}
 	}
-	s.standing.Retain(func(f *standing.File) bool {
+	k.busySince, k.textBytes = busySince, textBytes
+	k.standing.Retain(func(f *standing.File) bool {
 		planned := slices.ContainsFunc(plans, func(p *standing.Plan) bool { return p.Kind == f.Kind })
 		return planned && !expired[f] && len(observedIn(observed, f.Span)) > 0
 	})
-	return wanted, nil
+	return slices.Concat(logs, served, spare), nil
 }
 
 // observedIn returns those of some spans, which are in order, that overlap another.
@@ -101,52 +158,98 @@ func observedIn(observed []base.Span, span base.Span) []base.Span {
 	return observed[first:max(first, end)]
 }
 
-func (s *Supplier) surveyRange(plan *standing.Plan, span base.Span) (survey standing.Survey) {
+func (s *Supplier) surveyRange(by standing.Surveyor, plan *standing.Plan, span base.Span) (survey standing.Survey) {
 	files := s.standing.Overlapping(plan.Kind, span)
-	err := s.renderer.Current(plan.Table, span.Start, func(segments []base.Extent, rows render.Rows) error {
-		survey = plan.Survey(segments, files, time.Now(), func(segment base.Span, after base.Timestamp) (seen, later int64) {
-			_ = rows.Scan(segment, nil, func(version base.Timestamp, _ schema.Row) error { // a short sample only has a file built early
-				if version > after {
-					later++
-				}
-				seen++
-				if seen == sampledRows {
-					return errSampled
-				}
-				return nil
-			})
-			s.pacer.GiveWay()
-			return seen, later
-		})
+	err := s.renderer.Current(plan.Table, span, nil, func(segments []base.Extent, rows render.Rows) error {
+		survey = by.Survey(plan, segments, files, func(l *standing.Log) bool { return rows.Tells(l) })
 		return nil
 	})
 	if err != nil { // nothing shows that the files are up to date
-		return plan.Survey(nil, files, time.Now(), nil)
+		return by.Survey(plan, nil, files, func(*standing.Log) bool { return false })
 	}
 	return survey
 }
 
-// mayBuild reports whether a table's files may be replaced now. That would have its slices' instants folded again, and beside live traffic it would take any export's share of the pace.
-func (s *Supplier) mayBuild(kind standing.Kind) bool {
-	v, err := s.source.View()
-	disturbed := func(e *meta.Export) bool { return e.Table == kind.Table && e.Recipe != nil || s.pacer.Limited() }
-	return err == nil && hasColumns(v, kind) && v.FindServed(disturbed) == nil
+// isBusy reports whether upkeep would disturb exports. A new file has its table's instants sorted again, and beside live traffic it takes any export's share of the pace.
+func (s *Supplier) isBusy(v *meta.View, kind standing.Kind) bool {
+	return standing.IsSliced(v, kind.Table) || s.pacer.Limited() && v.FindServed(func(*meta.Export) bool { return true }) != nil
 }
 
-func (s *Supplier) buildStanding(ctx context.Context, w wantedFile) error {
-	if ctx.Err() != nil || !s.mayBuild(w.plan.Kind) || !s.standing.HasRoom(sorted.Weight(w.Totals)) {
-		return nil
+func (s *Supplier) mayKeepUp(job upkeep) bool {
+	v, err := s.source.View()
+	return err == nil && hasColumns(v, job.plan.Kind) && (job.urgent || !s.isBusy(v, job.plan.Kind))
+}
+
+func (k *keeper) keepUp(ctx context.Context, job upkeep) (err error) {
+	s := k.Supplier
+	if ctx.Err() != nil || !s.mayKeepUp(job) || job.logOf == nil && !s.standing.HasRoom(sorted.Weight(job.Totals)) {
+		return errPostponed
+	}
+	var log *standing.Log
+	work := k.build
+	if job.logOf != nil {
+		log, work = s.standing.NextLog(job.plan, job.logOf), s.relog
+	} else {
+		log = s.standing.NewLog(job.plan, job.Extent)
+	}
+	if err = contain.Call(func() error { return work(ctx, job, log) }); err != nil {
+		log.End()
+	}
+	return err
+}
+
+// follow begins a log, and calls read with the rows as they stand then, and their totals if those are known.
+func (s *Supplier) follow(job upkeep, log *standing.Log, read func(base.Totals, render.Rows) error) error {
+	return s.renderer.Current(job.plan.Table, job.Span, log, func(segments []base.Extent, rows render.Rows) error {
+		if !rows.Tells(log) {
+			return render.ErrNotHere
+		}
+		return read(layout.Sum(slices.DeleteFunc(segments, func(e base.Extent) bool { return !e.Span.Overlaps(job.Span) })), rows)
+	})
+}
+
+// relog gives a file a new log, which begins with the differences that a scan finds.
+func (s *Supplier) relog(ctx context.Context, job upkeep, log *standing.Log) error {
+	scanning := s.pacer.NewMeter(pace.Scanning)
+	err := s.follow(job, log, func(now base.Totals, rows render.Rows) error {
+		if now == job.Totals {
+			return nil
+		}
+		ledger, err := s.standing.Ledger(job.logOf, new(standing.Room))
+		if err != nil {
+			return err
+		}
+		comparison := log.Compare(ledger)
+		err = rows.Scan(job.Span, nil, func(version base.Timestamp, row schema.Row) error {
+			comparison.Add(version, row)
+			if s.standing.IsCrowded() {
+				s.standing.Spill(s.standingWriter(ctx))
+			}
+			return scanning.Add(ctx, len(row))
+		})
+		if err == nil {
+			comparison.Finish()
+		}
+		return err
+	})
+	if err == nil {
+		s.standing.SetLog(job.logOf, log)
+	}
+	return err
+}
+
+func (k *keeper) build(ctx context.Context, job upkeep, log *standing.Log) error {
+	s, asColumns, packing := k.Supplier, k.standing.IsTightFor(k.textBytes), pace.Packing
+	if asColumns {
+		packing = pace.Compacting
 	}
 	builder := spareBuilders.Get()
 	defer spareBuilders.Put(builder)
-	builder.Begin(w.plan, w.Extent)
-	building, packing := s.pacer.NewMeter(pace.Standing), s.pacer.NewMeter(pace.Packing)
-	err := s.renderer.Current(w.plan.Table, w.Span.Start, func(_ []base.Extent, rows render.Rows) error {
-		if rows.Span().End < w.Span.End {
-			return render.ErrNotHere
-		}
-		room := 2 * sorted.BatchBytes
-		return rows.Scan(w.Span, nil, func(version base.Timestamp, row schema.Row) error {
+	builder.Begin(job.plan, job.Extent, asColumns)
+	building := s.pacer.NewMeter(pace.Standing)
+	err := s.follow(job, log, func(_ base.Totals, rows render.Rows) error {
+		room := int(s.standingFileBytes) + sorted.BatchBytes
+		return rows.Scan(job.Span, nil, func(version base.Timestamp, row schema.Row) error {
 			builder.Add(version, row)
 			room -= len(row)
 			if room < 0 {
@@ -158,11 +261,16 @@ func (s *Supplier) buildStanding(ctx context.Context, w wantedFile) error {
 	if err := errors.Join(err, building.Finish(ctx)); err != nil {
 		return err
 	}
-	header, bytes, err := builder.Finish(time.Now(), func(bytes int) error { return packing.Add(ctx, bytes) })
-	if err != nil || !s.mayBuild(w.plan.Kind) {
+	header, data, err := builder.Finish(time.Now(), log.From(), s.pacer.GiveWay, func(bytes int) error {
+		if !s.mayKeepUp(job) {
+			return errPostponed
+		}
+		return s.pacer.WaitBatched(ctx, packing, bytes)
+	})
+	if err != nil {
 		return err
 	}
-	return s.standing.Add(header, int64(len(bytes)), func(f *os.File) error { return cache.WriteFile(ctx, s.pacer, f, bytes) })
+	return s.standing.Add(header, data, log, s.standingWriter(ctx))
 }
 
 // hasColumns reports whether a copy's table still has its name, and the copy's columns.

@@ -85,17 +85,18 @@ const maxBorrowedBytes = 256 << 20
 
 // Supplier gets pieces for its node's clients, and for its peers.
 type Supplier struct {
-	source   Source
-	renderer *render.Renderer
-	pacer    *pace.Pacer
-	metrics  *metrics.Set
-	log      *slog.Logger
-	cache    *cache.Cache // of the pieces whose home this is
-	borrowed *cache.Cache // of other homes' pieces, while clients pass through them
-	standing *standing.Files
-	peers    *peers
-	closed   atomic.Bool
-	layouts  *layout.Layouts
+	source            Source
+	renderer          *render.Renderer
+	pacer             *pace.Pacer
+	metrics           *metrics.Set
+	log               *slog.Logger
+	cache             *cache.Cache // of the pieces whose home this is
+	borrowed          *cache.Cache // of other homes' pieces, while clients pass through them
+	standing          *standing.Files
+	standingFileBytes int64
+	peers             *peers
+	closed            atomic.Bool
+	layouts           *layout.Layouts
 
 	awaited, awaitedHomes awaited // of replicas, and of sections' homes
 
@@ -150,7 +151,8 @@ func New(cfg Config) (*Supplier, error) {
 	s := &Supplier{
 		descriptions: descriptions, encoding: piece.LanesOf(render.Slots(cfg.Memory)), holding: piece.LanesOf(heldPerSlot * render.Slots(cfg.Memory)),
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
-		cache: own, borrowed: borrowed, standing: files, peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
+		cache: own, borrowed: borrowed, standing: files, standingFileBytes: max(cfg.Memory.Bytes(mostFileBytes), sorted.BatchBytes),
+		peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
 		calls: callLimits{self: cfg.Source.Self, slots: render.Slots(cfg.Memory), lines: map[callKind]*callLine{}}, sortingAhead: sortingSections{all: map[sortedID]bool{}},
 		sorting: newSortingLanes(cfg.Memory), measurements: measurements, directories: directories, places: places,
 	}

@@ -172,6 +172,19 @@ func FuzzDecoder(f *testing.F) {
 	})
 }
 
+func FuzzRowDecoder(f *testing.F) {
+	var decoders []*RowDecoder
+	for _, s := range fuzzed() {
+		f.Add(uint8(len(decoders)), s.block(new(Encoder)), uint16(len(slices.Concat(s.rows...))))
+		decoders = append(decoders, NewRowDecoder(s.table))
+	}
+	f.Fuzz(func(t *testing.T, table uint8, block []byte, mostBytes uint16) {
+		if rows, _, err := decoders[int(table)%len(decoders)].AppendRows(nil, nil, block, int(mostBytes)); err == nil && len(rows) > int(mostBytes) {
+			t.Errorf("the rows take %d bytes, where %d are allowed", len(rows), mostBytes)
+		}
+	})
+}
+
 // FuzzStrings checks that any strings come back, whichever encoding they get.
 func FuzzStrings(f *testing.F) {
 	f.Add("a1|b2|c3", uint8(20))

@@ -43,6 +43,10 @@ type reader struct {
 	wordEnds     []uint32
 	zeroBytes    []byte
 	huffman      huff0.Scratch
+
+	// These are for a [RowDecoder].
+	vectors []schema.Vector
+	taken   []int
 }
 
 func (r *reader) reset(block []byte, textBytes int) {

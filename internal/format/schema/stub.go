@@ -28,6 +28,11 @@ func (s *Selection) TestsOnly(order Order) bool {
 	})
 }
 
+// GoesBy reports whether rows that have one sort key in an order are selected alike.
+func (s *Selection) GoesBy(order Order) bool {
+	return !slices.ContainsFunc(s.tests, func(t test) bool { return !slices.Contains(order, t.column) })
+}
+
 // Projection names a choice of a table's columns, at one revision.
 type Projection string
 

@@ -80,3 +80,44 @@ func appendShort(dst, text []byte) []byte {
 	*(*[move]byte)(dst[len(dst):][:move]) = *(*[move]byte)(text[:move])
 	return dst[:len(dst)+len(text)]
 }
+
+// Gather is the inverse of [Table.Scatter]. It appends so many rows to dst, and where each ends to ends. taken is room for a number for each column.
+func (t *Table) Gather(dst []byte, ends []int, vectors []Vector, rows int, taken []int) ([]byte, []int) {
+	vectors, taken = vectors[:len(t.columns)], taken[:len(t.columns)]
+	clear(taken)
+	for row := range rows {
+		for i := range t.columns {
+			c, v, at := &t.columns[i], &vectors[i], taken[i]
+			if c.nullable && v.Nulls[row] != 0 {
+				dst = append(dst, cellNull)
+				continue
+			}
+			dst, taken[i] = c.appendPresent(dst), at+1
+			switch low := v.Low[at]; c.kind {
+			case kindString, kindJSON:
+				dst = appendStringValue(dst, v.text(at))
+			case kindBytes:
+				dst = append(binary.AppendUvarint(dst, uint64(len(v.text(at)))<<flagBits), v.text(at)...)
+			case kindDecimal:
+				dst = appendDecimalValue(dst, Number{Hi: v.High[at] + low>>63, Lo: uint64(low)})
+			case kindUUID:
+				dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, uint64(v.High[at]+low>>63)), uint64(low))
+			case kindFloat64:
+				dst = binary.LittleEndian.AppendUint64(dst, uint64(low))
+			case kindBool:
+				dst = append(dst, byte(low))
+			default:
+				dst = binary.AppendVarint(dst, low)
+			}
+		}
+		ends = append(ends, len(dst))
+	}
+	return dst, ends
+}
+
+func (v *Vector) text(i int) []byte {
+	if i == 0 {
+		return v.Text[:v.Low[0]]
+	}
+	return v.Text[v.Low[i-1]:v.Low[i]]
+}

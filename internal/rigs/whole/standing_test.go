@@ -155,13 +155,17 @@ func (s *tenanted) figure(name string) (sum float64) {
 	return sum
 }
 
-// mustFold checks a snapshot, most of whose rows must be neither sorted nor measured again.
+// mustFold checks a snapshot, most of whose rows must be neither sorted nor measured again, and none scanned.
 func (s *tenanted) mustFold(check func(func())) {
-	inherited, sorted := s.figure("inherited_bytes_total"), s.figure("sorted_bytes_total")
+	figures := func() (inherited, sorted, scanned float64) {
+		return s.figure("inherited_bytes_total"), s.figure("sorted_bytes_total"), s.figure("scanned_bytes_total")
+	}
+	inheritedBefore, sortedBefore, scannedBefore := figures()
 	check(func() {})
-	inherited, sorted = s.figure("inherited_bytes_total")-inherited, s.figure("sorted_bytes_total")-sorted
-	if inherited <= 3*sorted || s.figure("mismatches_total") > 0 || s.Logged("is of no use") > 0 {
-		s.Fatalf("%.0f bytes were inherited and %.0f sorted, and %d files were discarded", inherited, sorted, s.Logged("is of no use"))
+	inherited, sorted, scanned := figures()
+	inherited, sorted, scanned = inherited-inheritedBefore, sorted-sortedBefore, scanned-scannedBefore
+	if inherited <= 3*sorted || scanned > 0 || s.figure("mismatches_total") > 0 || s.Logged("is of no use") > 0 {
+		s.Fatalf("%.0f bytes were inherited, %.0f sorted and %.0f scanned, and %d files were discarded", inherited, sorted, scanned, s.Logged("is of no use"))
 	}
 }
 
@@ -228,6 +232,41 @@ func TestAStandingCopySurvivesARestartAndIsMadeAgainIfItIsDamaged(t *testing.T) 
 		time.Sleep(time.Minute)
 		if s.figure("standing_built_bytes_total") == 0 {
 			s.Fatalf("no damaged file was built again")
+		}
+	})
+}
+
+func TestAStandingCopyCatchesUpWithWritesThatItWasNotToldOf(t *testing.T) {
+	runTenanted(t, Options{Storage: 1, Export: 1}, func(s *tenanted) {
+		s.write(tenantIDs) // so that the files are new, and are not built again for their age
+		time.Sleep(5 * time.Second)
+		s.Export[0].Kill()
+		s.write(tenantIDs / 20)
+		s.Export[0].Start()
+		s.AwaitWhole()
+		time.Sleep(10 * time.Second)
+		s.write(tenantIDs / 20)
+		s.mustFold(s.snapshot())
+		if built := s.figure("standing_built_bytes_total"); built > 0 {
+			s.Fatalf("%.0f bytes were built again after a restart", built)
+		}
+	})
+}
+
+func TestADeletedRowSoonLeavesAStandingCopy(t *testing.T) {
+	runTenanted(t, Options{Storage: 1, Export: 1}, func(s *tenanted) {
+		const secret = "Zq7-forget-me-Xw3"
+		isKept := func() bool {
+			time.Sleep(90 * time.Second)
+			return slices.ContainsFunc(s.files(), func(path string) bool { return bytes.Contains(must.Get(os.ReadFile(path)), []byte(secret)) })
+		}
+		must.Get(s.admin.Commit(s.ctx, client.Put("tenanted", fmt.Appendf(nil, `{"id":-1,"tenant":99,"memo":%q}`, secret))))
+		if !isKept() {
+			s.Fatalf("the row is in no file")
+		}
+		must.Get(s.admin.Commit(s.ctx, client.Delete("tenanted", []byte(`{"id":-1}`))))
+		if isKept() {
+			s.Fatalf("the row has outlived its deletion")
 		}
 	})
 }

@@ -45,9 +45,9 @@ func (n *node) Scan(ts base.Timestamp, span base.Span, read func(render.Rows) er
 }
 
 // Current implements [export.Source].
-func (n *node) Current(key base.Key, read func([]base.Extent, render.Rows) error) error {
+func (n *node) Current(span base.Span, follower render.Follower, read func([]base.Extent, render.Rows) error) error {
 	if m := n.member.Load(); m != nil {
-		return m.rows.Current(key, read)
+		return m.rows.Current(span, follower, read)
 	}
 	return render.ErrNotHere
 }

@@ -41,7 +41,7 @@ func (r *Range) alter(history []schema.Change) {
 	if len(history) <= len(r.state.Changes) {
 		return
 	}
-	r.state.Changes = history
+	r.state.Changes, r.followers = history, nil
 	if err := r.useColumns(); err != nil {
 		panic(err) // the meta group has checked them
 	}

@@ -23,6 +23,8 @@ type Instant struct {
 	unready []base.Timestamp // the pins that writes may still join
 	ready   []base.Timestamp // the others
 	written keylog.Log
+
+	followers []follower
 }
 
 // At returns the range at ts, if that pin is ready here.
@@ -30,7 +32,7 @@ func (r *Range) At(ts base.Timestamp) (Instant, bool) {
 	if p := r.pin(ts); p == nil || !p.Ready {
 		return Instant{}, false
 	}
-	in := Instant{Range: r.state.Descriptor.ID, Span: r.span(), ts: ts, places: r.table, buckets: slices.Clone(r.state.Buckets), written: r.written.Clone()}
+	in := Instant{Range: r.state.Descriptor.ID, Span: r.span(), ts: ts, places: r.table, buckets: slices.Clone(r.state.Buckets), written: r.written.Clone(), followers: r.followers}
 	for _, p := range r.state.Pins {
 		if p.Ready {
 			in.ready = append(in.ready, p.TS)

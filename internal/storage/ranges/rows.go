@@ -164,6 +164,7 @@ func (r *Range) replace(key base.Key, old Version, ts base.Timestamp, row schema
 	}
 	r.state.HighestWrite = max(r.state.HighestWrite, ts)
 	r.written.Add(key, old.TS, ts)
+	r.tellFollowers(key, old, ts, row)
 	if r.recent != nil && (r.locks[key] == nil || r.locks[key].preview == nil) { // a preview has kept it already
 		r.recent.note(key, old, ts)
 	}

@@ -40,6 +40,7 @@ func (r *Range) split(at base.Key, s *Split) (Result, *statemachine.Child) {
 		left.Splits++
 	}
 	r.index(left)
+	r.pruneFollowers()
 	r.save = true
 	return Result{}, &statemachine.Child{Descriptor: right.Descriptor, State: statemachine.Encode(nil, &right)}
 }

@@ -66,15 +66,31 @@ func (r *Replica) deleteParts(buffer *store.Buffer, from int) {
 func (r *Replica) InspectForScan(f func(statemachine.Machine)) {
 	r.Inspect(func(m statemachine.Machine) {
 		if r.saveBeforeScan {
-			// The caller may survive a panic, but the replica must not go on from half of a save.
-			if err := contain.Call(func() error { r.save(); return nil }); err != nil {
-				r.host.Fail(err)
-			}
+			r.saveForReader((*Replica).save)
 		}
 		if r.whole() {
 			f(m)
 		}
 	})
+}
+
+// InspectSaved is [Replica.InspectForScan] for a caller whose view must have every write so far. It does not call f while the store has no room for those.
+func (r *Replica) InspectSaved(f func(statemachine.Machine)) {
+	r.InspectForScan(func(m statemachine.Machine) {
+		if r.saved != r.applied.Index {
+			r.saveForReader((*Replica).saveIfRoom)
+		}
+		if r.saved == r.applied.Index {
+			f(m)
+		}
+	})
+}
+
+// saveForReader is for a caller that may survive a panic. The replica must not go on from half of a save.
+func (r *Replica) saveForReader(save func(*Replica)) {
+	if err := contain.Call(func() error { save(r); return nil }); err != nil {
+		r.host.Fail(err)
+	}
 }
 
 // SavedStateBytes returns how much of their state the replicas have written to the store since the host started.

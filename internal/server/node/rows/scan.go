@@ -26,9 +26,9 @@ func (s *Service) Scan(ts base.Timestamp, span base.Span, read func(render.Rows)
 }
 
 // Current implements [export.Source].
-func (s *Service) Current(key base.Key, read func([]base.Extent, render.Rows) error) error {
+func (s *Service) Current(span base.Span, follower ranges.Follower, read func([]base.Extent, render.Rows) error) error {
 	err := render.ErrNotHere
-	s.cfg.Router.ReadCurrent(key, func(segments []base.Extent, rows *ranges.Reading) {
+	s.cfg.Router.ReadCurrent(span, follower, func(segments []base.Extent, rows *ranges.Reading) {
 		err = folder.ErrBadBlock // unless read returns
 		err = read(segments, rows)
 	})
