@@ -286,6 +286,42 @@ paths:
               schema: {type: object, additionalProperties: false, required: [rows], properties: {rows: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/tables/{table}/delete-rows:
+    parameters: [{$ref: "#/components/parameters/Table"}]
+    post:
+      operationId: deleteRows
+      summary: Delete, for about a second, the rows that meet some conditions (admin, writer)
+      description: It is not atomic. Send each answer's "next" as "after" until one is done. A step may be sent again, to any node.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [where]
+              properties:
+                where: {$ref: "#/components/schemas/Where"}
+                after: {type: string}
+                dry_run: {type: boolean, description: Only count the rows.}
+      responses:
+        "200":
+          description: What this step has done.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [matched, deleted, busy, done]
+                properties:
+                  matched: {type: integer}
+                  deleted: {type: integer}
+                  busy: {type: integer, description: "Matching rows that are left, because other writes changed them at every try."}
+                  done: {type: boolean}
+                  next: {type: string}
+                  waiting_for: {type: string, description: The budget that has no room for more deleted rows until some export or snapshot ends.}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/txn:
     post:
       operationId: commit
@@ -1567,7 +1603,7 @@ components:
       items: {type: string}
     Where:
       type: array
-      description: Conditions that each exported row meets. A null meets only "is null".
+      description: Conditions that each exported or deleted row meets. A null meets only "is null".
       maxItems: 64
       items:
         type: object

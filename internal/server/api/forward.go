@@ -27,14 +27,18 @@ type Forwarder func(ctx context.Context, request func(ctx context.Context, baseU
 // ErrNotForwarded is the error of a [Forwarder] that is sure that no node has had the request.
 var ErrNotForwarded = base.Errorf(base.Unavailable, "no storage node can be reached")
 
-// forwardCommit has a storage node run the transaction, and relays its answer.
-func (s *server) forwardCommit(c *call) error {
+func (s *server) forwardCommit(c *call) error { return s.forward(c, txnPath) }
+
+func (s *server) forwardDeleteRows(c *call) error { return s.forward(c, c.r.URL.EscapedPath()) }
+
+// forward has a storage node run a transaction or a step of a purge, and relays its answer.
+func (s *server) forward(c *call, path string) error {
 	return s.withBody(c, maxTxnBytes, func(body []byte) error {
 		ctx, cancel := context.WithTimeout(c.ctx(), forwardTimeout)
 		defer cancel()
 		body = bytes.Clone(body) // the transport may still be reading it when the buffer is reused
 		resp, err := s.Forward(ctx, func(ctx context.Context, baseURL string) *http.Request {
-			req, _ := http.NewRequestWithContext(ctx, http.MethodPost, baseURL+txnPath, bytes.NewReader(body)) // the URL is a member's
+			req, _ := http.NewRequestWithContext(ctx, http.MethodPost, baseURL+path, bytes.NewReader(body)) // the URL is a member's
 			copyHeaders(req.Header, c.r.Header, "Authorization", idempotencyHeader, base.SentHeader, "Content-Type")
 			// With an Idempotency-Key, net/http would resend it by itself, and could then report only the second try's failure.
 			req.GetBody = nil

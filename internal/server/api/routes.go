@@ -56,9 +56,9 @@ func (s *server) routes() []route {
 		partners   = []meta.Role{meta.Admin, meta.Partner}
 		tableUsers = []meta.Role{meta.Admin, meta.Writer, meta.Reader, meta.Partner}
 	)
-	commit := s.commit
+	commit, deleteRows := s.commit, s.refreshed(s.deleteRows)
 	if s.Forward != nil {
-		commit = s.forwardCommit
+		commit, deleteRows = s.forwardCommit, s.forwardDeleteRows
 	}
 	return []route{
 		{pattern: "GET /{$}", handle: stock(statuspage.Index)},
@@ -76,6 +76,7 @@ func (s *server) routes() []route {
 		{pattern: "GET /v1/tables/{table}/ranges", roles: readers, handle: s.refreshed(s.listRanges)},
 		{pattern: "POST /v1/tables/{table}/split", roles: writers, handle: s.refreshed(s.splitTable)},
 		{pattern: "POST /v1/tables/{table}/count", roles: writers, handle: s.refreshed(s.countRows)},
+		{pattern: DeleteRowsPattern, roles: writers, handle: deleteRows},
 		{pattern: "GET /v1/tables/{table}/recovery", roles: admins, handle: s.refreshed(s.planRecovery)},
 		{pattern: "POST /v1/tables/{table}/recovery", roles: admins, handle: s.beginRecovery},
 		{pattern: readPattern, roles: readers, handle: s.readRow, hot: true, observe: s.ObserveRead},

@@ -132,10 +132,11 @@ func (n *node) forwarder() api.Forwarder {
 	return forward.New(n.book, n.directory.LiveNodes).Send
 }
 
-// acceptForwarded lets export nodes reach this node's handler of transactions.
+// acceptForwarded lets export nodes reach this node's handlers of transactions and purges.
 func (n *node) acceptForwarded(handler http.Handler) {
 	if n.folder.Role() == meta.StorageNode {
 		n.transport.BulkMux().Handle(api.TxnPattern, handler)
+		n.transport.BulkMux().Handle(api.DeleteRowsPattern, handler)
 	}
 }
 

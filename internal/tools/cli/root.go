@@ -61,6 +61,7 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired. Sync has more.`
 		newTablesCommand(),
 		newScanCommand(),
 		newReadCommand(),
+		newRowsCommand(),
 		newExportsCommand(),
 		newDeliveriesCommand(),
 		newSnapshotsCommand(),
