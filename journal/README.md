@@ -105,6 +105,8 @@ Some entries keep words that the code and the manual no longer use.
 | [hot-keys](hot-keys.md) | Writes that share a key | Waiting for the other holders, by [verdicts](verdicts.md) |
 | [verdicts](verdicts.md) | The meta group decides every commit, so that a hot key waits for nobody | |
 | [ending-an-overload](ending-an-overload.md) | What kept a cluster overloaded after the cause had gone | |
+| [retiring-ranges](retiring-ranges.md) | Replacing empty neighbours by one range | |
+| [purging-rows](purging-rows.md) | `rows delete`, and giving the disk back after it | |
 | [crowded-ranges](crowded-ranges.md) | Keeping a hot or stuck range from delaying others | |
 | [slow-machines](slow-machines.md) | Taking the leaderships from a slow machine | |
 | [dedicated-leaders](dedicated-leaders.md) | Why the meta leader of a large cluster, and the leader of a very hot range, lead nothing else | |

@@ -46,7 +46,17 @@ type Descriptor struct {
 	// Observer and SecondObserver are as in [Observers].
 	Observer       NodeID
 	SecondObserver NodeID `since:"6"`
+	// Founding is that of the range which took the place of retired ones, and is inherited in splits. It is zero for a table's first ranges, and for recovered ones.
+	Founding Founding `since:"6"`
+	// Frozen says that the range is empty, and will never change again. Another is about to take its place.
+	Frozen bool `since:"6"`
 }
+
+// Founding numbers, in order, the ranges that have taken the place of retired ones. Among the ranges of one founding, keys only ever pass on by splits.
+type Founding uint64
+
+// Succeeds reports whether a range has been retired, given a later one that has its first key.
+func (d Descriptor) Succeeds(old Descriptor) bool { return d.Founding > old.Founding && d.Retires(old) }
 
 // Observers names the export nodes that should keep a copy of a range. They are no members of its Raft group.
 // Zero is none, and there is no second without a first.

@@ -4,9 +4,13 @@ import "github.com/tinylib/msgp/msgp"
 
 //msgp:ignore Descriptor Observers
 
-// MarshalMsg writes a tuple that leaves out a second observer of zero, so that an old log replays to the same records.
+// MarshalMsg writes a tuple that leaves out its last fields while they are zero, so that an old log replays to the same records.
 func (d *Descriptor) MarshalMsg(b []byte) (_ []byte, err error) {
-	b = msgp.AppendArrayHeader(b, 5+uint32(min(d.SecondObserver, 1)))
+	retirement, fields := d.Founding != 0 || d.Frozen, 5+uint32(min(d.SecondObserver, 1))
+	if retirement {
+		fields = 8
+	}
+	b = msgp.AppendArrayHeader(b, fields)
 	if b, err = d.Span.MarshalMsg(msgp.AppendUint64(b, uint64(d.ID))); err != nil {
 		return b, err
 	}
@@ -15,8 +19,11 @@ func (d *Descriptor) MarshalMsg(b []byte) (_ []byte, err error) {
 		b, err = d.Replicas[i].MarshalMsg(b)
 	}
 	b = msgp.AppendUint32(b, uint32(d.Observer))
-	if d.SecondObserver != 0 {
+	if fields > 5 {
 		b = msgp.AppendUint32(b, uint32(d.SecondObserver))
+	}
+	if retirement {
+		b = msgp.AppendBool(msgp.AppendUint64(b, uint64(d.Founding)), d.Frozen)
 	}
 	return b, err
 }
@@ -28,7 +35,11 @@ func (d *Descriptor) UnmarshalMsg(b []byte) ([]byte, error) {
 		d.Generation, rest, err = msgp.ReadUint32Bytes(b)
 		return rest, err
 	}
-	return readTuple(b, d.ID.UnmarshalMsg, d.Span.UnmarshalMsg, generation, d.readReplicas, d.Observer.UnmarshalMsg, d.SecondObserver.UnmarshalMsg)
+	frozen := func(b []byte) (rest []byte, err error) {
+		d.Frozen, rest, err = msgp.ReadBoolBytes(b)
+		return rest, err
+	}
+	return readTuple(b, d.ID.UnmarshalMsg, d.Span.UnmarshalMsg, generation, d.readReplicas, d.Observer.UnmarshalMsg, d.SecondObserver.UnmarshalMsg, d.Founding.UnmarshalMsg, frozen)
 }
 
 func (d *Descriptor) readReplicas(b []byte) ([]byte, error) {
@@ -48,5 +59,5 @@ func (d *Descriptor) readReplicas(b []byte) ([]byte, error) {
 
 // Msgsize bounds the length of the encoding.
 func (d *Descriptor) Msgsize() int {
-	return 1 + msgp.Uint64Size + d.Span.Msgsize() + 3*msgp.Uint32Size + msgp.ArrayHeaderSize + len(d.Replicas)*new(Replica).Msgsize()
+	return 1 + 2*msgp.Uint64Size + msgp.BoolSize + d.Span.Msgsize() + 3*msgp.Uint32Size + msgp.ArrayHeaderSize + len(d.Replicas)*new(Replica).Msgsize()
 }

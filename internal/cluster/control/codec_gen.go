@@ -1787,8 +1787,8 @@ func (z Kept) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Led) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -1819,6 +1819,7 @@ func (z *Led) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Vacant)
 	return
 }
 
@@ -1921,6 +1922,14 @@ func (z *Led) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Vacant, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vacant")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1943,6 +1952,7 @@ func (z *Led) Msgsize() (s int) {
 	for za0002 := range z.Ready {
 		s += z.Ready[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

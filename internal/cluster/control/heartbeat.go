@@ -64,6 +64,8 @@ type rangeReport struct {
 	demoteAt time.Time // no demotion begins before then
 	term     uint64
 	termAt   time.Time // when that term was first reported
+
+	vacantSince time.Time // zero unless it can be retired
 }
 
 // noteLoad takes in the load that a range's leader reports. A new leader reports too little at first.
@@ -244,5 +246,6 @@ func (l *Leader) record(hb *Heartbeat) {
 		r.noteLoad(led.Term, led.Load, now)
 		l.sizes.resize(r, led.Table, led.Bytes)
 		r.ready = led.Ready
+		r.noteVacancy(led.Vacant, now)
 	}
 }

@@ -161,6 +161,7 @@ func (c *Client) leadTerm(ctx context.Context, cfg Config, r *replica.Replica) {
 	loops.Go(func() { every(ctx, superviseEvery, l.supervise) })
 	loops.Go(l.sweepLoop)
 	loops.Go(l.trailLoop)
+	loops.Go(l.retireLoop)
 	loops.Go(func() { every(ctx, backlogEvery, l.sampleBacklog) })
 	loops.Go(func() { every(ctx, purgeEvery, newPurger(l).round) })
 	for l.leads() && ctx.Err() == nil {

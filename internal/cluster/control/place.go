@@ -92,7 +92,7 @@ func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []place
 	now := time.Now()
 	ranges = make([]placement.Range, 0, len(s.ranges))
 	for _, r := range s.ranges {
-		if r.Remnant {
+		if r.Remnant || r.Descriptor.Frozen {
 			busy = true
 			continue
 		}

@@ -173,6 +173,7 @@ type Led struct {
 	Bytes    int64         // of its rows, as NDJSON
 	Behind   []base.NodeID // with a voter that has yet to get or apply much of the log
 	Ready    []base.NodeID // with a demoted replica that has caught up
+	Vacant   bool          `msg:",omitempty" since:"6"` // it holds nothing, and may be retired
 }
 
 // Held is the history that one export needs in the ranges that a node leads.

@@ -50,6 +50,9 @@ type Catalog struct {
 
 	// Recent has the [Origin] ids of the last changes by name, oldest first.
 	Recent [][]byte `msg:",omitempty" since:"5"`
+
+	Successors   []Successor `msg:",omitempty" since:"6"`
+	LastFounding uint64      `msg:",omitempty" since:"6"` // see [base.Founding]
 }
 
 // Node is a member of the cluster.

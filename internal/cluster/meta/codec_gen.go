@@ -1261,8 +1261,8 @@ func (z Budget) Msgsize() (s int) {
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.Loads == nil {
 		zb0001Len--
@@ -1303,6 +1303,14 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Recent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.Successors == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
+	}
+	if z.LastFounding == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1524,6 +1532,40 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0014 := range z.Recent {
 				o = msgp.AppendBytes(o, z.Recent[za0014])
 			}
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "Successors"
+			o = append(o, 0xaa, 0x53, 0x75, 0x63, 0x63, 0x65, 0x73, 0x73, 0x6f, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Successors)))
+			for za0015 := range z.Successors {
+				// map header, size 3
+				// string "Range"
+				o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+				o, err = z.Successors[za0015].Range.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Successors", za0015, "Range")
+					return
+				}
+				// string "Revision"
+				o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+				o, err = z.Successors[za0015].Revision.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Successors", za0015, "Revision")
+					return
+				}
+				// string "Remains"
+				o = append(o, 0xa7, 0x52, 0x65, 0x6d, 0x61, 0x69, 0x6e, 0x73)
+				o, err = z.Successors[za0015].Remains.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Successors", za0015, "Remains")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "LastFounding"
+			o = append(o, 0xac, 0x4c, 0x61, 0x73, 0x74, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+			o = msgp.AppendUint64(o, z.LastFounding)
 		}
 	}
 	return
@@ -1909,6 +1951,66 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Successors":
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Successors")
+				return
+			}
+			if cap(z.Successors) >= int(zb0018) {
+				z.Successors = (z.Successors)[:zb0018]
+			} else {
+				z.Successors = make([]Successor, zb0018)
+			}
+			for za0015 := range z.Successors {
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Successors", za0015)
+					return
+				}
+				for zb0019 > 0 {
+					zb0019--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Successors", za0015)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Range":
+						bts, err = z.Successors[za0015].Range.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Successors", za0015, "Range")
+							return
+						}
+					case "Revision":
+						bts, err = z.Successors[za0015].Revision.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Successors", za0015, "Revision")
+							return
+						}
+					case "Remains":
+						bts, err = z.Successors[za0015].Remains.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Successors", za0015, "Remains")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Successors", za0015)
+							return
+						}
+					}
+				}
+			}
+		case "LastFounding":
+			z.LastFounding, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastFounding")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1985,6 +2087,11 @@ func (z *Catalog) Msgsize() (s int) {
 	for za0014 := range z.Recent {
 		s += msgp.BytesPrefixSize + len(z.Recent[za0014])
 	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0015 := range z.Successors {
+		s += 1 + 6 + z.Successors[za0015].Range.Msgsize() + 9 + z.Successors[za0015].Revision.Msgsize() + 8 + z.Successors[za0015].Remains.Msgsize()
+	}
+	s += 13 + msgp.Uint64Size
 	return
 }
 
@@ -2395,8 +2502,8 @@ func (z *ColumnHistory) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(70)
-	var zb0001Mask [2]uint64 /* 70 bits */
+	zb0001Len := uint32(71)
+	var zb0001Mask [2]uint64 /* 71 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -2625,6 +2732,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.DiscardWrites == false {
 		zb0001Len--
 		zb0001Mask[1] |= 0x20
+	}
+	if z.Retiring == nil {
+		zb0001Len--
+		zb0001Mask[1] |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3395,6 +3506,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "DiscardWrites"
 			o = append(o, 0xad, 0x44, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64, 0x57, 0x72, 0x69, 0x74, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.DiscardWrites)
+		}
+		if (zb0001Mask[1] & 0x40) == 0 { // if not omitted
+			// string "Retiring"
+			o = append(o, 0xa8, 0x52, 0x65, 0x74, 0x69, 0x72, 0x69, 0x6e, 0x67)
+			if z.Retiring == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Retiring.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Retiring")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -4665,6 +4789,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiscardWrites")
 				return
 			}
+		case "Retiring":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Retiring = nil
+			} else {
+				if z.Retiring == nil {
+					z.Retiring = new(Retiring)
+				}
+				bts, err = z.Retiring.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retiring")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4907,7 +5048,12 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Walls.Msgsize()
 	}
-	s += 14 + msgp.BoolSize
+	s += 14 + msgp.BoolSize + 9
+	if z.Retiring == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Retiring.Msgsize()
+	}
 	return
 }
 
@@ -15156,6 +15302,280 @@ func (z *Result) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Retirement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Frozen"
+	o = append(o, 0x85, 0xa6, 0x46, 0x72, 0x6f, 0x7a, 0x65, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Frozen)))
+	for za0001 := range z.Frozen {
+		o, err = z.Frozen[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Frozen", za0001)
+			return
+		}
+	}
+	// string "Remains"
+	o = append(o, 0xa7, 0x52, 0x65, 0x6d, 0x61, 0x69, 0x6e, 0x73)
+	o, err = z.Remains.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Remains")
+		return
+	}
+	// string "Range"
+	o = append(o, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "Replicas"
+	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
+	for za0002 := range z.Replicas {
+		o, err = z.Replicas[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Replicas", za0002)
+			return
+		}
+	}
+	// string "Observers"
+	o = append(o, 0xa9, 0x4f, 0x62, 0x73, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(2))
+	for za0003 := range z.Observers {
+		o, err = z.Observers[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Observers", za0003)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Retirement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Frozen":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Frozen")
+				return
+			}
+			if cap(z.Frozen) >= int(zb0002) {
+				z.Frozen = (z.Frozen)[:zb0002]
+			} else {
+				z.Frozen = make([]base.Descriptor, zb0002)
+			}
+			for za0001 := range z.Frozen {
+				bts, err = z.Frozen[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Frozen", za0001)
+					return
+				}
+			}
+		case "Remains":
+			bts, err = z.Remains.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Remains")
+				return
+			}
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "Replicas":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replicas")
+				return
+			}
+			if cap(z.Replicas) >= int(zb0003) {
+				z.Replicas = (z.Replicas)[:zb0003]
+			} else {
+				z.Replicas = make([]base.Replica, zb0003)
+			}
+			for za0002 := range z.Replicas {
+				bts, err = z.Replicas[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replicas", za0002)
+					return
+				}
+			}
+		case "Observers":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Observers")
+				return
+			}
+			if zb0004 != uint32(2) {
+				err = msgp.ArrayError{Wanted: uint32(2), Got: zb0004}
+				return
+			}
+			for za0003 := range z.Observers {
+				bts, err = z.Observers[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Observers", za0003)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Retirement) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Frozen {
+		s += z.Frozen[za0001].Msgsize()
+	}
+	s += 8 + z.Remains.Msgsize() + 6 + z.Range.Msgsize() + 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Replicas {
+		s += z.Replicas[za0002].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0003 := range z.Observers {
+		s += z.Observers[za0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Retiring) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Retire"
+	o = append(o, 0x82, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Retire)))
+	for za0001 := range z.Retire {
+		o, err = z.Retire[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Retire", za0001)
+			return
+		}
+	}
+	// string "Begun"
+	o = append(o, 0xa5, 0x42, 0x65, 0x67, 0x75, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Begun)))
+	for za0002 := range z.Begun {
+		o, err = z.Begun[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Begun", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Retiring) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Retire":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retire")
+				return
+			}
+			if cap(z.Retire) >= int(zb0002) {
+				z.Retire = (z.Retire)[:zb0002]
+			} else {
+				z.Retire = make([]Retirement, zb0002)
+			}
+			for za0001 := range z.Retire {
+				bts, err = z.Retire[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retire", za0001)
+					return
+				}
+			}
+		case "Begun":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Begun")
+				return
+			}
+			if cap(z.Begun) >= int(zb0003) {
+				z.Begun = (z.Begun)[:zb0003]
+			} else {
+				z.Begun = make([]base.RangeID, zb0003)
+			}
+			for za0002 := range z.Begun {
+				bts, err = z.Begun[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Begun", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Retiring) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Retire {
+		s += z.Retire[za0001].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Begun {
+		s += z.Begun[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Revocation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -17515,6 +17935,88 @@ func (z *Subject) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Subject) Msgsize() (s int) {
 	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Successor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Range"
+	o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "Revision"
+	o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	// string "Remains"
+	o = append(o, 0xa7, 0x52, 0x65, 0x6d, 0x61, 0x69, 0x6e, 0x73)
+	o, err = z.Remains.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Remains")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Successor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "Revision":
+			bts, err = z.Revision.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revision")
+				return
+			}
+		case "Remains":
+			bts, err = z.Remains.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Remains")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Successor) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 9 + z.Revision.Msgsize() + 8 + z.Remains.Msgsize()
 	return
 }
 

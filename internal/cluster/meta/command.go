@@ -112,6 +112,8 @@ type Command struct {
 	Walls *WallClocks `msg:",omitempty" since:"5"`
 
 	DiscardWrites bool `msg:",omitempty" since:"6"` // goes with FinishLoad: see [HiddenTable]
+
+	Retiring *Retiring `msg:",omitempty" since:"6"`
 }
 
 // FinishPin records what the ranges reported of an instant, and who will use it.

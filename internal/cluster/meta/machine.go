@@ -264,6 +264,8 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.beginRecoveries(term, c.Recover)
 	case c.FinishRecovery != nil:
 		m.finishRecovery(c.FinishRecovery)
+	case c.Retiring != nil:
+		m.retireRanges(c.Retiring)
 	case c.FileAccount != nil:
 		m.fileAccount(c.FileAccount)
 	case c.SiftTrail != nil:

@@ -146,6 +146,9 @@ func (m *Machine) beginRecoveries(term uint64, plan []Recovery) Result {
 		if slices.ContainsFunc(m.Ranges.Overlapping(r.Range.Span), func(old Range) bool { return old.Descriptor.Era() >= r.Range.Era() }) {
 			return failure(base.Conflict, "another recovery of these ranges has just begun")
 		}
+		if m.Ranges.isOvertaken(r) {
+			return failure(base.Conflict, "some of these ranges were empty, and have just been retired: ask for a new plan")
+		}
 		news = append(news, Range{Descriptor: r.Range})
 	}
 	if m.abandonPins() {

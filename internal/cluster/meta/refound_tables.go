@@ -217,6 +217,9 @@ func (m *Machine) takeRanges(e Evidence) {
 		seen.Update(s.Range)
 		m.updateRanges(s.Range)
 	}
+	for _, r := range m.takeSuccessors(e) {
+		seen.Update(r)
+	}
 	m.Ranges.Prune(&m.Catalog)
 	nobody := FirstReplicas([]base.NodeID{m.LastNode + 1}, nil)
 	for i := range m.Ranges {

@@ -108,6 +108,7 @@ func (m *Machine) deleteTable(name string, closeFirst bool) Result {
 func (m *Machine) purgeTable(id base.TableID) {
 	m.Catalog.Closing = slices.DeleteFunc(m.Catalog.Closing, hasID(id))
 	m.Catalog.Recoveries = slices.DeleteFunc(m.Catalog.Recoveries, func(r Recovery) bool { return r.Table() == id })
+	m.Catalog.Successors = slices.DeleteFunc(m.Catalog.Successors, func(s Successor) bool { return s.Range.Span.Start.Table() == id })
 	m.dropAccounts(id)
 	m.Ranges.Prune(&m.Catalog)
 	m.changed()

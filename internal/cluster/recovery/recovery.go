@@ -16,12 +16,13 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
-// compare puts the better of two replicas first. That is one with a state, then the one of the later era, then the one that has split off from the
-// other, and within one Raft group the one that Raft would elect.
+// compare puts the better of two replicas first. That is one with a state, then the one of the later era, then of the later founding, then the one that
+// has split off from the other, and within one Raft group the one that Raft would elect.
 func compare(a, b Replica) int {
 	return cmp.Or(
 		oneIf(a.Stateless)-oneIf(b.Stateless),
-		cmp.Compare(b.Descriptor.Era(), a.Descriptor.Era()), cmp.Compare(b.Descriptor.Span.Start, a.Descriptor.Span.Start),
+		cmp.Compare(b.Descriptor.Era(), a.Descriptor.Era()), cmp.Compare(b.Descriptor.Founding, a.Descriptor.Founding),
+		cmp.Compare(b.Descriptor.Span.Start, a.Descriptor.Span.Start),
 		cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index),
 	)
 }

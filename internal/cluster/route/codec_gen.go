@@ -386,6 +386,67 @@ func (z *pieces) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *remains) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	o, err = z.Remains.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Remains")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *remains) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Range.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Range")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Remains.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Remains")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *remains) Msgsize() (s int) {
+	s = 1 + z.Range.Msgsize() + z.Remains.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7

@@ -36,7 +36,7 @@ func newCommandCall(c *ranges.Command) call {
 	switch {
 	case begins && weight >= bulkBytes:
 		action = actBulk
-	case c.Split != nil || c.Seal != 0:
+	case c.Split != nil || c.Seal != 0 || c.Freeze != nil:
 		action = actStructural
 	case c.MayPreview():
 		action = actPreview

@@ -27,10 +27,13 @@ func (m *Map) Find(key base.Key) (meta.Range, bool) {
 }
 
 // Table returns a table's ranges, in key order.
-func (m *Map) Table(id base.TableID) []meta.Range {
+func (m *Map) Table(id base.TableID) []meta.Range { return m.Overlapping(base.TableSpan(id)) }
+
+// Overlapping returns the ranges that have keys in a span, in key order.
+func (m *Map) Overlapping(span base.Span) []meta.Range {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return slices.Clone(m.ranges.Overlapping(base.TableSpan(id)))
+	return slices.Clone(m.ranges.Overlapping(span))
 }
 
 // All returns the ranges of all tables, in key order.

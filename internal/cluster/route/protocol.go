@@ -14,7 +14,7 @@ import (
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:ignore claimAnswer
-//msgp:vartuple request response Members pieces claim
+//msgp:vartuple request response Members pieces remains claim
 
 type action uint8
 
@@ -28,6 +28,7 @@ const (
 	actUnhurried                // a command for [replica.Replica.ProposeUnhurried]
 	actBulk                     // a large command that begins a transaction, and may be refused for lack of room
 	actQuery                    // the body is a ranges.Query, and the answer a ranges.QueryResult
+	actRemains                  // the body and the answer are remains
 )
 
 type request struct {
@@ -78,6 +79,12 @@ type pieces struct {
 	TS      base.Timestamp
 	End     base.Key
 	Extents []base.Extent
+}
+
+// remains asks for those of a range by its id, and answers with them and its descriptor.
+type remains struct {
+	Range   base.Descriptor
+	Remains ranges.Remains
 }
 
 // claim asks a node to reserve room for a transaction. One with no Bytes gives back the room of the same ID.

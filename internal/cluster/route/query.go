@@ -61,7 +61,7 @@ func (r *Router) runQuery(ctx context.Context, rep *replica.Replica, q ranges.Qu
 	defer cancel()
 	machine, query := rep.Machine().(*ranges.Range), &ranges.PendingQuery{Query: q}
 	for r.looking.Acquire(ctx, 1) == nil {
-		queryResult, err := r.tryQuery(rep, query, func() bool { return rep.ServesReads(term, c.Generation) })
+		queryResult, err := r.tryQuery(rep, query, func() bool { return rep.ServesReads(term, c.Generation) && !rep.Descriptor().Frozen })
 		if err != nil || queryResult.Status != ranges.Wait {
 			rep.Requests.Add(q.Span.Start, 1+int64(len(queryResult.Rows)/rowsPerRead))
 			return queryResult, err

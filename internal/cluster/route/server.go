@@ -52,7 +52,7 @@ func (r *Router) local(key base.Key) *replica.Replica {
 
 func (r *Router) serve(req *request, respond func(response)) {
 	rep := r.local(req.Key)
-	if rep == nil || req.Era.Replaces(rep.Descriptor().Era()) {
+	if rep == nil || req.Era.Replaces(rep.Descriptor().Era()) || rep.Descriptor().Frozen && req.Action != actPieces && req.Action != actRemains {
 		respond(response{Status: elsewhere})
 		return
 	}
@@ -105,6 +105,8 @@ func (r *Router) act(rep *replica.Replica, req *request, done replica.Done) {
 		r.serveQuery(rep, req.Body, done)
 	case actPieces:
 		go func() { done(contain.Value(func() ([]byte, error) { return r.servePieces(req) })) }()
+	case actRemains:
+		go func() { done(contain.Value(func() ([]byte, error) { return r.serveRemains(rep, req.Body) })) }()
 	case actMembers:
 		go func() { done(nil, r.serveMembers(rep, req.Body)) }()
 	default:

@@ -102,8 +102,8 @@ func (r *Router) read(rep *replica.Replica, key base.Key, g ranges.PointRead, c 
 		}
 		return value
 	})
-	switch {
-	case !rep.Descriptor().Span.Contains(key): // checked last, in case it split meanwhile
+	switch d := rep.Descriptor(); {
+	case !d.Span.Contains(key) || d.Frozen: // checked last, in case it split or froze meanwhile
 		return Reading{}, replica.ErrNotLeader
 	case !sure:
 		return Reading{}, errInDoubt

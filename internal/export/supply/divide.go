@@ -26,6 +26,9 @@ func (l listing) Pieces(ctx context.Context, at layout.Instant, section base.Ext
 	if at.Recipe != "" {
 		return l.measuredPieces(ctx, at, section)
 	}
+	if section.Totals.Rows == 0 { // its ranges may have been retired
+		return []base.Extent{section}, nil
+	}
 	extents, err := l.source.Pieces(ctx, at.TS, section.Span)
 	for i := 0; i < len(extents) && err == nil; i++ {
 		var parts []base.Extent

@@ -19,7 +19,7 @@ import (
 func (w *world) audit() {
 	for _, g := range w.groups {
 		for _, r := range g.copies() {
-			if r.machine == nil {
+			if r.machine == nil || g.retired {
 				continue
 			}
 			if r.applied == len(g.log) && !maps.EqualFunc(r.records(), g.witness.records(), bytes.Equal) {
@@ -114,6 +114,12 @@ func (w *world) auditExport(e meta.Export) {
 			failf("export %s needs %q at %s, which its range has let go", e.ID, from, e.TS)
 		}
 		pieces, from = append(pieces, instant.Pieces(w.truth, instant.Span)...), instant.Span.End
+	}
+	for _, section := range w.meta().Sections(e.TS, e.Table) {
+		if w.retiring && section.Totals.Rows == 0 && section.Span.Start >= needed.Start { // it is its own piece, as in an export
+			pieces = append(slices.DeleteFunc(pieces, func(p base.Extent) bool { return section.Span.Contains(p.Span.Start) }), section)
+			slices.SortFunc(pieces, func(a, b base.Extent) int { return cmp.Compare(a.Span.Start, b.Span.Start) })
+		}
 	}
 	if !base.Tile(pieces, needed) {
 		failf("the pieces of export %s do not tile what it needs", e.ID)

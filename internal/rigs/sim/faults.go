@@ -88,10 +88,12 @@ func (w *world) asLeader(do func(*metaLeader)) func() {
 
 func (w *world) split() {
 	w.lastRange++
-	command := ranges.NewSplit(pick(w, w.keys...).encoded, w.lastRange)
-	if middle := w.owner(command.Key).witness.asRange().Report().Middle; middle != "" && w.chance(0.3) {
-		command.Key = middle
+	at := pick(w, w.keys...).encoded
+	parent := w.owner(at).witness.asRange()
+	if middle := parent.Report().Middle; middle != "" && w.chance(0.3) {
+		at = middle
 	}
+	command := ranges.NewSplitOf(parent.Descriptor(), base.LatestVersion, at, w.lastRange)
 	pick(w, w.nodes...).deliver(command, w.now+answerTime, func(txn.Reply) {})
 }
 

@@ -43,6 +43,7 @@ type group struct {
 	// witness applies each entry as it commits, and never fails. The checks and the
 	// workload look at it to learn what is true; the protocol never does.
 	witness *replica
+	retired bool
 
 	term      uint64
 	leader    *replica // nil during an election
@@ -67,14 +68,18 @@ func (w *world) group(id base.RangeID) *group {
 	return w.groups[slices.IndexFunc(w.groups, func(g *group) bool { return g.id == id })]
 }
 
-func (w *world) metaGroup() *group     { return w.groups[0] }
-func (w *world) rangeGroups() []*group { return w.groups[1:] }
-func (w *world) meta() *meta.Machine   { return w.metaGroup().witness.machine.(*meta.Machine) }
+func (w *world) metaGroup() *group   { return w.groups[0] }
+func (w *world) meta() *meta.Machine { return w.metaGroup().witness.machine.(*meta.Machine) }
+
+// rangeGroups returns a new list of the ranges that have not been retired.
+func (w *world) rangeGroups() []*group {
+	return slices.DeleteFunc(slices.Clone(w.groups[1:]), func(g *group) bool { return g.retired })
+}
 
 // owner returns the range that holds a key now.
 func (w *world) owner(key base.Key) *group {
-	all := w.rangeGroups()
-	return all[slices.IndexFunc(all, func(g *group) bool { return g.span().Contains(key) })]
+	all := w.groups[1:]
+	return all[slices.IndexFunc(all, func(g *group) bool { return !g.retired && g.span().Contains(key) })]
 }
 
 func (g *group) span() base.Span { return g.witness.machine.Descriptor().Span }
@@ -215,7 +220,7 @@ func (g *group) becomeLeader(r *replica) {
 // read returns a row as the leader has it, if it may serve that key now.
 func (g *group) read(key base.Key) (ranges.Version, bool) {
 	r := g.leader
-	if !g.leaderIsCurrent() || !r.machine.Descriptor().Span.Contains(key) {
+	if !g.leaderIsCurrent() || !r.machine.Descriptor().Span.Contains(key) || r.machine.Descriptor().Frozen {
 		return ranges.Version{}, false
 	}
 	version, sure := r.asRange().Latest(r.buffer.Get, key)

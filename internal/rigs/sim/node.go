@@ -277,7 +277,7 @@ func (n *node) deliver(c ranges.Command, until time.Duration, done func(txn.Repl
 		reply := txn.Reply{Err: err}
 		if err == nil {
 			must.Get(reply.UnmarshalMsg(body))
-			if reply.Status == ranges.Moved {
+			if reply.Status == ranges.Moved || n.retiring && c.Prepare != nil && reply.Status == ranges.Stale {
 				n.learn(c.Key)
 			} else if c.Prepare == nil && c.OnePhase == nil && n.chance(n.weather.duplicates) {
 				n.mark("a late copy of a command")

@@ -71,6 +71,8 @@ func describe(c *ranges.Command) (name string, detail any) {
 		return "unpin", c.Unpin
 	case c.Split != nil:
 		return "split", c.Split.Right
+	case c.Freeze != nil:
+		return "freeze", *c.Freeze
 	}
 	return "tick", c.Now
 }
@@ -84,6 +86,8 @@ func (w *world) observeMeta(encoded []byte, result *meta.Result) {
 		for i, verdict := range result.VerdictReplies {
 			w.observeVerdictReply(c.VerdictBatch.Verdicts[i].TS, verdict.TS)
 		}
+	case c.Retiring != nil:
+		w.foundSuccessors()
 	case c.Cut != 0 && result.Err != nil:
 		w.mark("a pin is abandoned before its cut")
 	case c.FinishPin != nil && result.Err != nil:

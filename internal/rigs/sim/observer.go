@@ -63,6 +63,9 @@ func (r *replica) splitObserver(c *statemachine.Child) {
 	child.observer = child.newReplica(r.exportDisk)
 	child.observer.restore()
 	r.mark("an observer splits")
+	if child.retired {
+		child.dropObserver()
+	}
 }
 
 // dropObserver removes an observer, as happens when it is too far behind, is moved, or takes room on a full disk.
@@ -86,11 +89,13 @@ func (w *world) restoreBackup() {
 }
 
 func (w *world) restoreObservers() {
-	for _, g := range w.rangeGroups() {
+	for _, g := range w.groups[1:] {
 		g.observer = g.newReplica(w.exportDisk)
 		g.observer.restore()
 		if g.observer.machine == nil {
 			g.observer = nil
+		} else if g.retired {
+			g.dropObserver()
 		}
 	}
 }

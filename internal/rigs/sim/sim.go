@@ -38,13 +38,14 @@ type Result struct {
 
 type world struct {
 	scheduler
-	rand    *rand.Rand
-	origin  base.Time // of the cluster's clock
-	weather weather
-	mix     mix
-	stormy  bool
-	pinning bool
-	padding int // of every memo
+	rand     *rand.Rand
+	origin   base.Time // of the cluster's clock
+	weather  weather
+	mix      mix
+	stormy   bool
+	pinning  bool
+	padding  int  // of every memo
+	retiring bool // empty ranges are retired
 
 	keys       []key
 	nodes      []*node
@@ -64,14 +65,17 @@ type world struct {
 }
 
 // Run simulates one seed. It writes every committed entry to trace, if that is not nil.
-func Run(seed uint64, trace io.Writer) (Result, error) { return runPadded(seed, 0, trace) }
+func Run(seed uint64, trace io.Writer) (Result, error) { return runWith(seed, 0, false, trace) }
 
 // RunWide is [Run] with rows so wide that history has only the cells that an add changes.
-func RunWide(seed uint64, trace io.Writer) (Result, error) { return runPadded(seed, 120, trace) }
+func RunWide(seed uint64, trace io.Writer) (Result, error) { return runWith(seed, 120, false, trace) }
 
-func runPadded(seed uint64, padding int, trace io.Writer) (result Result, err error) {
+// RunRetiring is [Run] with many deletions, in which ranges are retired as soon as they are empty.
+func RunRetiring(seed uint64, trace io.Writer) (Result, error) { return runWith(seed, 0, true, trace) }
+
+func runWith(seed uint64, padding int, retiring bool, trace io.Writer) (result Result, err error) {
 	w := &world{
-		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, padding: padding,
+		rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, padding: padding, retiring: retiring,
 		truth: newDisk(), exportDisk: newDisk(), history: newHistory(), marks: map[string]int{},
 	}
 	defer func() {
@@ -122,6 +126,9 @@ func (w *world) storm() {
 	w.startClients()
 	w.startFaults()
 	w.startObservers()
+	if w.retiring {
+		w.startRetiring()
+	}
 	w.every(auditEvery, w.audit)
 	w.runFor(stormTime, nil)
 }

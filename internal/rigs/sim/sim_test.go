@@ -73,6 +73,10 @@ func TestWideRows(t *testing.T) {
 	simulate(t, RunWide, []string{"an instant is read beside cold cells", "a split carries history", "an observer is seeded with history", "pins share history"})
 }
 
+func TestRetiring(t *testing.T) {
+	simulate(t, RunRetiring, []string{"freeze: ok", "freeze: refused", "freeze: moved", "neighbours are retired together", "a successor inherits pieces"})
+}
+
 func simulate(t *testing.T, run func(uint64, io.Writer) (Result, error), rare []string) {
 	if *seed != 0 {
 		if _, err := run(*seed, os.Stdout); err != nil {

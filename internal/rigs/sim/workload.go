@@ -69,6 +69,9 @@ func (w *world) startClients() {
 		repeats:    pick(w, 0.1, 0.5),
 		minimums:   pick(w, 0, 0.2, 0.8),
 	}
+	if w.retiring {
+		w.mix.kinds, w.mix.repeats = []txn.Kind{txn.Put, txn.Delete, txn.Delete, txn.Delete}, pick(w, 0, 0.02)
+	}
 	w.every(pick(w, 8*time.Millisecond, 20*time.Millisecond), w.transact)
 	w.every(10*time.Millisecond, func() { w.read(pick(w, w.keys...)) })
 	w.every(pick(w, 10*time.Millisecond, 100*time.Millisecond), w.readSeveral)

@@ -57,7 +57,7 @@ func TestFeaturesInAnyOrderAgreeWithAModel(t *testing.T) {
 		m.create()
 		deck := []func(){
 			m.write, m.write, m.write, m.alter, m.alter, m.alter, m.grant, m.grant, m.snapshot, m.snapshot, m.snapshot,
-			m.replace, m.backUp, m.restore, m.restore, m.restoreHalf, m.restart,
+			m.replace, m.backUp, m.restore, m.restore, m.restoreHalf, m.restart, m.purge,
 		}
 		for round := range 4 {
 			if round == 2 {

@@ -114,6 +114,9 @@ func (k *Keeper) startTask(name any, f func(context.Context)) {
 func (k *Keeper) round(view *meta.View, urgent bool) {
 	k.Coordinator.Tidy(forgetWithin)
 	k.bootstrapTables(view)
+	if k.replicas == nil {
+		k.reportLacked()
+	}
 	k.startTask("remember", func(context.Context) {
 		if err := k.Remember(view); err != nil {
 			k.Logger.Warn("could not save the list of members", "error", err)
@@ -151,11 +154,16 @@ func (k *Keeper) round(view *meta.View, urgent bool) {
 // syncReplicas starts tracking the replicas that should stay on this node, and has the others removed.
 func (k *Keeper) syncReplicas(view *meta.View) {
 	replicas := make(map[*replica.Replica]*replicaStats, len(k.replicas))
+	var retired []*replica.Replica
 	for _, r := range k.Host.Replicas() {
 		switch d := r.Descriptor(); {
 		case d.Generation == 0: // just removed
 		case view.Retirer(d) != nil:
 			k.startTask(r, func(context.Context) { k.retire(r, view.Retirer(d)) })
+		case k.isSucceeded(d) && len(k.offspring(d)) > 0:
+			k.startTask(r, func(context.Context) { k.removeLagging(r) })
+		case k.isSucceeded(d):
+			retired = append(retired, r)
 		case k.unwanted(view, r, d):
 			k.startTask(r, func(context.Context) { k.remove(view, r, d) })
 		case k.replicas[r] != nil:
@@ -165,6 +173,7 @@ func (k *Keeper) syncReplicas(view *meta.View) {
 		}
 	}
 	k.replicas = replicas
+	k.replaceRetired(view, retired)
 }
 
 // visit does one replica's upkeep, and returns the attempts in it that may be orphans.
@@ -174,11 +183,22 @@ func (k *Keeper) visit(view *meta.View, r *replica.Replica, w *replicaStats) []s
 		k.Governor.NoteTraffic()
 	}
 	d := r.Descriptor()
-	if d.ID == base.MetaRange || d.Generation == 0 || !r.Leads() {
+	if d.ID == base.MetaRange || d.Generation == 0 || d.Frozen || !r.Leads() {
 		return nil
 	}
 	k.unpinOrSplit(view, r, d, w)
 	return k.suspectsIn(r, w)
+}
+
+// reportLacked follows a start, and has the leaders of the ranges that are missing here send them.
+func (k *Keeper) reportLacked() {
+	var lacked []base.Descriptor
+	for _, r := range k.Ranges.All() {
+		if _, member := r.Descriptor.On(k.Host.Node); member && k.Host.Replica(r.Descriptor.ID) == nil {
+			lacked = append(lacked, r.Descriptor)
+		}
+	}
+	k.Host.WakeOthers(lacked)
 }
 
 // bootstrapTables creates this node's replicas of new tables, even of one that has to be closed already.
@@ -239,7 +259,7 @@ func (k *Keeper) unpinOrSplit(view *meta.View, r *replica.Replica, d base.Descri
 		if !view.Serves(d.Span.Start.Table()) || !d.Span.Contains(w.report.Middle) || !k.splitPolicy(view, d).splits(w.report.Bytes, w.divisibleLoad(r)) {
 			return
 		}
-		command = ranges.NewSplit(w.report.Middle, control.NewRangeID())
+		command = ranges.NewSplitOf(d, view.ClusterVersion, w.report.Middle, control.NewRangeID())
 		w.load = 0
 	}
 	// The command goes to this replica and no other, because another range may still need a pin that this one does not.

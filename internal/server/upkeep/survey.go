@@ -41,7 +41,7 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 		}
 	}
 	survey := &control.Survey{Ranges: leaderless, Evict: k.guardDisk(view), OverBudget: k.guardBudget(view)}
-	held := map[meta.ExportID]int64{}
+	held, now := map[meta.ExportID]int64{}, k.Now()
 	for i, standing := range k.Host.Standings(led) {
 		w, described := k.replicas[led[i]], route.Describe(led[i])
 		d := described.Descriptor
@@ -66,6 +66,7 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 			}
 		}
 		report.Load, report.Bytes, report.Behind = w.load, w.report.Bytes, standing.Behind
+		report.Vacant = w.report.Empty && w.report.OutcomesUntil <= now && view.ClusterVersion >= ranges.RetiringSince
 		if !led[i].Stalled() { // a range that nobody claims counts as unavailable
 			survey.Led = append(survey.Led, report)
 		}

@@ -405,8 +405,8 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -507,14 +507,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Split == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Split.Right.MarshalMsg(o)
+		o, err = z.Split.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Split", "Right")
+			err = msgp.WrapError(err, "Split")
 			return
 		}
-		o = msgp.AppendBool(o, z.Split.DivideHistory)
 	}
 	o = msgp.AppendBool(o, z.Close)
 	o = msgp.AppendBool(o, z.Cuts)
@@ -595,6 +592,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Undo)
+	if z.Freeze == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Freeze.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Freeze")
+			return
+		}
+	}
 	return
 }
 
@@ -854,36 +860,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Split == nil {
 				z.Split = new(Split)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Split.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Split")
 				return
-			}
-			for zb0006 > 0 {
-				bts, err = z.Split.Right.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Split", "Right")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				z.Split.DivideHistory, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Split", "DivideHistory")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -967,16 +947,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Alter")
 			return
 		}
-		if cap(z.Alter) >= int(zb0007) {
-			z.Alter = (z.Alter)[:zb0007]
+		if cap(z.Alter) >= int(zb0006) {
+			z.Alter = (z.Alter)[:zb0006]
 		} else {
-			z.Alter = make([]schema.Change, zb0007)
+			z.Alter = make([]schema.Change, zb0006)
 		}
 		for za0003 := range z.Alter {
 			bts, err = z.Alter[za0003].UnmarshalMsg(bts)
@@ -1016,14 +996,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 			var field []byte
 			_ = field
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Naming")
 				return
 			}
-			for zb0008 > 0 {
-				zb0008--
+			for zb0007 > 0 {
+				zb0007--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Naming")
@@ -1037,26 +1017,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				case "Runs":
-					var zb0009 uint32
-					zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0008 uint32
+					zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Naming", "Runs")
 						return
 					}
-					if cap(z.Naming.Runs) >= int(zb0009) {
-						z.Naming.Runs = (z.Naming.Runs)[:zb0009]
+					if cap(z.Naming.Runs) >= int(zb0008) {
+						z.Naming.Runs = (z.Naming.Runs)[:zb0008]
 					} else {
-						z.Naming.Runs = make([]TableRun, zb0009)
+						z.Naming.Runs = make([]TableRun, zb0008)
 					}
 					for za0004 := range z.Naming.Runs {
-						var zb0010 uint32
-						zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+						var zb0009 uint32
+						zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Naming", "Runs", za0004)
 							return
 						}
-						for zb0010 > 0 {
-							zb0010--
+						for zb0009 > 0 {
+							zb0009--
 							field, bts, err = msgp.ReadMapKeyZC(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Naming", "Runs", za0004)
@@ -1112,6 +1092,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Freeze = nil
+		} else {
+			if z.Freeze == nil {
+				z.Freeze = new(Freeze)
+			}
+			bts, err = z.Freeze.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Freeze")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1163,7 +1162,7 @@ func (z *Command) Msgsize() (s int) {
 	if z.Split == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Split.Right.Msgsize() + msgp.BoolSize
+		s += z.Split.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize
 	if z.Vote == nil {
@@ -1191,6 +1190,11 @@ func (z *Command) Msgsize() (s int) {
 		}
 	}
 	s += z.Floor.Msgsize() + msgp.BoolSize
+	if z.Freeze == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Freeze.Msgsize()
+	}
 	return
 }
 
@@ -1919,6 +1923,108 @@ func (z *Found) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Found) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + z.TS.Msgsize() + msgp.BytesPrefixSize + len(z.Row)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Freeze) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Range"
+	o = append(o, 0x83, 0xa5, 0x52, 0x61, 0x6e, 0x67, 0x65)
+	o, err = z.Range.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Range")
+		return
+	}
+	// string "Pins"
+	o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
+	for za0001 := range z.Pins {
+		o, err = z.Pins[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pins", za0001)
+			return
+		}
+	}
+	// string "Ceiling"
+	o = append(o, 0xa7, 0x43, 0x65, 0x69, 0x6c, 0x69, 0x6e, 0x67)
+	o, err = z.Ceiling.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ceiling")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Freeze) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Range":
+			bts, err = z.Range.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Range")
+				return
+			}
+		case "Pins":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pins")
+				return
+			}
+			if cap(z.Pins) >= int(zb0002) {
+				z.Pins = (z.Pins)[:zb0002]
+			} else {
+				z.Pins = make([]base.Timestamp, zb0002)
+			}
+			for za0001 := range z.Pins {
+				bts, err = z.Pins[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pins", za0001)
+					return
+				}
+			}
+		case "Ceiling":
+			bts, err = z.Ceiling.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ceiling")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Freeze) Msgsize() (s int) {
+	s = 1 + 6 + z.Range.Msgsize() + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Pins {
+		s += z.Pins[za0001].Msgsize()
+	}
+	s += 8 + z.Ceiling.Msgsize()
 	return
 }
 
@@ -2974,6 +3080,107 @@ func (z *Pin) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PinRemains) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "TS"
+	o = append(o, 0x83, 0xa2, 0x54, 0x53)
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	// string "Revision"
+	o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+	o, err = z.Revision.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	// string "Pieces"
+	o = append(o, 0xa6, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pieces)))
+	for za0001 := range z.Pieces {
+		o, err = z.Pieces[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pieces", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PinRemains) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "TS":
+			bts, err = z.TS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TS")
+				return
+			}
+		case "Revision":
+			bts, err = z.Revision.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revision")
+				return
+			}
+		case "Pieces":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pieces")
+				return
+			}
+			if cap(z.Pieces) >= int(zb0002) {
+				z.Pieces = (z.Pieces)[:zb0002]
+			} else {
+				z.Pieces = make([]base.Extent, zb0002)
+			}
+			for za0001 := range z.Pieces {
+				bts, err = z.Pieces[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pieces", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PinRemains) Msgsize() (s int) {
+	s = 1 + 3 + z.TS.Msgsize() + 9 + z.Revision.Msgsize() + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Pieces {
+		s += z.Pieces[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Prepare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 13
@@ -3796,6 +4003,159 @@ func (z Rebuild) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Remains) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "Now"
+	o = append(o, 0x87, 0xa3, 0x4e, 0x6f, 0x77)
+	o, err = z.Now.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Now")
+		return
+	}
+	// string "Veto"
+	o = append(o, 0xa4, 0x56, 0x65, 0x74, 0x6f)
+	o, err = z.Veto.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Veto")
+		return
+	}
+	// string "HighestWrite"
+	o = append(o, 0xac, 0x48, 0x69, 0x67, 0x68, 0x65, 0x73, 0x74, 0x57, 0x72, 0x69, 0x74, 0x65)
+	o, err = z.HighestWrite.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "HighestWrite")
+		return
+	}
+	// string "HighestDelete"
+	o = append(o, 0xad, 0x48, 0x69, 0x67, 0x68, 0x65, 0x73, 0x74, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65)
+	o, err = z.HighestDelete.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "HighestDelete")
+		return
+	}
+	// string "LastArmed"
+	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x41, 0x72, 0x6d, 0x65, 0x64)
+	o, err = z.LastArmed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastArmed")
+		return
+	}
+	// string "LastSeal"
+	o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x53, 0x65, 0x61, 0x6c)
+	o, err = z.LastSeal.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastSeal")
+		return
+	}
+	// string "Pins"
+	o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
+	for za0001 := range z.Pins {
+		o, err = z.Pins[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pins", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Remains) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Now":
+			bts, err = z.Now.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Now")
+				return
+			}
+		case "Veto":
+			bts, err = z.Veto.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Veto")
+				return
+			}
+		case "HighestWrite":
+			bts, err = z.HighestWrite.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HighestWrite")
+				return
+			}
+		case "HighestDelete":
+			bts, err = z.HighestDelete.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HighestDelete")
+				return
+			}
+		case "LastArmed":
+			bts, err = z.LastArmed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastArmed")
+				return
+			}
+		case "LastSeal":
+			bts, err = z.LastSeal.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastSeal")
+				return
+			}
+		case "Pins":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pins")
+				return
+			}
+			if cap(z.Pins) >= int(zb0002) {
+				z.Pins = (z.Pins)[:zb0002]
+			} else {
+				z.Pins = make([]PinRemains, zb0002)
+			}
+			for za0001 := range z.Pins {
+				bts, err = z.Pins[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pins", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Remains) Msgsize() (s int) {
+	s = 1 + 4 + z.Now.Msgsize() + 5 + z.Veto.Msgsize() + 13 + z.HighestWrite.Msgsize() + 14 + z.HighestDelete.Msgsize() + 10 + z.LastArmed.Msgsize() + 9 + z.LastSeal.Msgsize() + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.Pins {
+		s += z.Pins[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 10
@@ -4309,14 +4669,17 @@ func (z Shelf) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Split) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Right.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Right")
 		return
 	}
 	o = msgp.AppendBool(o, z.DivideHistory)
+	o = msgp.AppendBool(o, z.DivideOutcomes)
+	o = msgp.AppendBool(o, z.OnPurpose)
+	o = msgp.AppendUint64(o, z.Founding)
 	return
 }
 
@@ -4345,6 +4708,30 @@ func (z *Split) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DivideOutcomes, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DivideOutcomes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OnPurpose, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OnPurpose")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Founding, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Founding")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4359,7 +4746,7 @@ func (z *Split) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Split) Msgsize() (s int) {
-	s = 1 + z.Right.Msgsize() + msgp.BoolSize
+	s = 1 + z.Right.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -4367,8 +4754,8 @@ func (z *Split) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(30)
-	var zb0001Mask uint32 /* 30 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.Changes == nil {
 		zb0001Len--
@@ -4405,6 +4792,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Undo == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
+	}
+	if z.Spared == false {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4655,6 +5046,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Undo"
 			o = append(o, 0xa4, 0x55, 0x6e, 0x64, 0x6f)
 			o = msgp.AppendBool(o, z.Undo)
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "Spared"
+			o = append(o, 0xa6, 0x53, 0x70, 0x61, 0x72, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Spared)
 		}
 	}
 	return
@@ -5089,6 +5485,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Undo")
 				return
 			}
+		case "Spared":
+			z.Spared, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spared")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5148,7 +5550,7 @@ func (z *State) Msgsize() (s int) {
 			s += 1 + 6 + z.Naming.Runs[za0011].First.Msgsize() + 5 + z.Naming.Runs[za0011].Last.Msgsize()
 		}
 	}
-	s += 5 + msgp.BoolSize
+	s += 5 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 

@@ -10,7 +10,7 @@ import (
 //msgp:vartuple Command OnePhase Prepare Decide Vote Commit Split Write Add TxnID Bounds Result LockConflict
 
 // Command is one entry of a range's log. It goes to the range that holds Key,
-// and at most one of the fields from OnePhase to Close, Vote, Sweep, Findings, Alter and Floor is set.
+// and at most one of the fields from OnePhase to Close, Vote, Sweep, Findings, Alter, Floor and Freeze is set.
 type Command struct {
 	Key base.Key
 	Now base.Time // by the sender's copy of the cluster clock
@@ -58,6 +58,8 @@ type Command struct {
 
 	// Undo goes with Arm: see [State].
 	Undo bool `msg:",omitempty" since:"6"`
+
+	Freeze *Freeze `msg:",omitempty" since:"6"`
 
 	// Unhurried lets the leader hold the command back, to share a Raft round with the next. It is not logged.
 	Unhurried bool `msg:"-"`
@@ -165,11 +167,24 @@ type Split struct {
 	Right base.RangeID
 	// DivideHistory leaves each half only the buckets in which it has a version. Entries of disk formats 1 and 2 lack it, and give both halves all.
 	DivideHistory bool
+	// DivideOutcomes leaves each half only the epochs in which it has an outcome.
+	DivideOutcomes bool `msg:",omitempty" since:"6"`
+	// OnPurpose says that a user has asked for the right half: see [State].
+	OnPurpose bool `msg:",omitempty" since:"6"`
+	// Founding must be the range's. Otherwise a late copy could cut a successor, and give the id of a retired range to its half.
+	Founding uint64 `msg:",omitempty" since:"6"`
 }
 
 // NewSplit returns the command that makes key the start of a new range.
 func NewSplit(key base.Key, right base.RangeID) Command {
 	return Command{Key: key, Split: &Split{Right: right, DivideHistory: true}}
+}
+
+// NewSplitOf is [NewSplit] for a range that may be a successor, in a cluster of some version.
+func NewSplitOf(d base.Descriptor, version base.Version, key base.Key, right base.RangeID) Command {
+	c := NewSplit(key, right)
+	c.Split.Founding, c.Split.DivideOutcomes = uint64(d.Founding), version >= RetiringSince
+	return c
 }
 
 // UpdatesSince is the version from which a [Write] may set columns, and names its operations.
@@ -210,7 +225,7 @@ const (
 	Failed          // a condition does not hold, or the table is deleted; see Failure
 	Aborted         // the attempt is not prepared here. From its anchor, this says that it will never commit from now on
 	Repeated        // the transaction was committed earlier, by the attempt in Txn
-	Refused         // the pin or split cannot be made now
+	Refused         // the pin or split cannot be made now, or the range cannot freeze
 	Heavy           // the rows that it replaces come to more than its allowance
 	Outdated        // the table's columns have changed since the writes were made
 	Untold          // the range has yet to hear of the columns by which they were made

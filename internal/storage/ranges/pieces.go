@@ -17,11 +17,16 @@ func piecePrefix(ts base.Timestamp) string {
 
 // storePieces writes a run, which must not be empty.
 func (r *Range) storePieces(ts base.Timestamp, pieces []base.Extent) {
+	run := runOf(ts, pieces)
+	r.store.Set(run.Key, run.Value)
+}
+
+func runOf(ts base.Timestamp, pieces []base.Extent) statemachine.Record {
 	run := make([]byte, 0, len(pieces)*pieces[0].Msgsize())
 	for i := range pieces {
 		run = statemachine.Encode(run, &pieces[i])
 	}
-	r.store.Set(piecePrefix(ts)+string(pieces[0].Span.Start), run)
+	return statemachine.Record{Key: piecePrefix(ts) + string(pieces[0].Span.Start), Value: run}
 }
 
 // scanRuns yields the runs that start in span.

@@ -76,7 +76,7 @@ type PendingQuery struct {
 
 // Begin returns, with OK, the records that the caller must fix before the next command, and pass to [PendingQuery.Finish].
 func (r *Range) Begin(l *PendingQuery) (statemachine.Selection, Status) {
-	if l.Span.Start < r.span().Start || l.Span.End > r.span().End {
+	if l.Span.Start < r.span().Start || l.Span.End > r.span().End || r.state.Descriptor.Frozen {
 		return statemachine.Selection{}, Moved
 	}
 	r.keepRecent()

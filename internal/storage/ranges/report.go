@@ -20,6 +20,9 @@ type Report struct {
 	Table         base.TableID
 	Revision      base.Revision
 	Unconverted   bool // see [Command.Convert]
+	// Empty says that it can be retired from OutcomesUntil on.
+	Empty         bool
+	OutcomesUntil base.Time
 }
 
 // PinReport says how much history one pin needs.
@@ -45,6 +48,8 @@ func (r *Range) Report() Report {
 		Table:         r.span().Start.Table(),
 		Revision:      r.columns.Revision(),
 		Unconverted:   unconverted >= 0,
+		Empty:         r.isEmpty(),
+		OutcomesUntil: r.outcomesUntil(),
 	}
 }
 

@@ -181,6 +181,7 @@ func (r *Range) replace(key base.Key, old Version, ts base.Timestamp, row schema
 		r.state.HighestDelete = max(r.state.HighestDelete, ts)
 		r.store.Delete(statemachine.RowSpace + string(key))
 	} else {
+		r.state.Spared = false
 		value := next.encode()
 		statemachine.SetRow(r.store, statemachine.RowSpace+string(key), value, statemachine.Change{Table: r.columns, Base: old.TS, Old: old.Row, New: row})
 		now = decodeVersion(value)

@@ -14,7 +14,7 @@ func (r *Range) split(at base.Key, s *Split) (Result, *statemachine.Child) {
 	if at == r.span().Start {
 		return Result{}, nil
 	}
-	if slices.ContainsFunc(r.state.Pins, func(p Pin) bool { return !p.Ready }) {
+	if slices.ContainsFunc(r.state.Pins, func(p Pin) bool { return !p.Ready }) || base.Founding(s.Founding) != r.state.Descriptor.Founding {
 		return Result{Status: Refused}, nil
 	}
 	r.inheritAll() // previews do not survive the division of the locks
@@ -25,6 +25,7 @@ func (r *Range) split(at base.Key, s *Split) (Result, *statemachine.Child) {
 
 	left, right := whole.part(base.Span{Start: r.span().Start, End: at}), whole.part(base.Span{Start: at, End: r.span().End})
 	right.Descriptor.ID = s.Right
+	r.divideForRetiring(s, &left, &right)
 	if s.DivideHistory {
 		left.Buckets, right.Buckets = r.divideBuckets(&left, &right)
 	} else {

@@ -56,6 +56,8 @@ type State struct {
 	Naming *Naming `msg:",omitempty" since:"5"` // the first that it was told
 
 	Undo bool `msg:",omitempty" since:"6"` // some pin has asked for undo records: see [Range.keep]
+
+	Spared bool `msg:",omitempty" since:"6"` // it was split off on purpose, and has had no row since, so it is not retired
 }
 
 // EmptyState is [EmptyStateAt] in a form that every release reads.

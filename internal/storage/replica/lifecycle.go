@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -252,25 +253,34 @@ func (h *Host) hasOutgrown(id base.RangeID, rec record.Record) bool {
 	return removed >= rec.ID || h.Log.Group(id).Replica() > rec.ID || !h.disk().LogReaches(id, rec)
 }
 
-// Remove deletes a replica for good. The caller must know that the range no longer needs it.
-func (h *Host) Remove(r *Replica) {
-	if r.forked.Load() {
-		return
+// Remove deletes some replicas for good, with one flush for all. The caller must know that their ranges no longer need them.
+func (h *Host) Remove(replicas ...*Replica) {
+	replicas = slices.DeleteFunc(slices.Clone(replicas), func(r *Replica) bool { return r.forked.Load() })
+	for _, r := range replicas {
+		r.unwanted.Store(true)
 	}
-	r.unwanted.Store(true)
 	h.lifecycle.Lock()
 	defer h.lifecycle.Unlock()
-	if h.Replica(r.rangeID) != r || r.halt() != nil {
-		return
-	}
-	if r.Observes() { // it has no log, and may come back under the same id
+	var drops []raftlog.Write
+	erased := false
+	for _, r := range replicas {
+		if h.Replica(r.rangeID) != r || r.halt() != nil {
+			continue
+		}
+		if !r.Observes() { // which has no log, and may come back under the same id
+			record.SetTombstone(r.buffer, r.rangeID, r.id)
+			r.buffer.Delete(record.FoundingKey(r.rangeID))
+			drops = append(drops, raftlog.Write{Range: r.rangeID, Replica: r.id, Drop: true})
+		}
 		r.erase()
-		return
+		erased = true
 	}
-	record.SetTombstone(r.buffer, r.rangeID, r.id)
-	r.buffer.Delete(record.FoundingKey(r.rangeID))
-	r.erase()
-	h.dropLog(r.rangeID, r.id)
+	if erased {
+		h.Store.Flush()
+	}
+	if len(drops) > 0 {
+		_ = h.writer.Exclusively(func() { h.writer.Append(drops) }) // fails only when the host stops
+	}
 }
 
 // halt takes a replica out of its group.
@@ -292,7 +302,7 @@ func (r *Replica) halt() error {
 	})
 }
 
-// erase durably deletes a halted replica's records, but not its log.
+// erase deletes a halted replica's records, but not its log. The caller must flush the store before it lets go of h.lifecycle.
 func (r *Replica) erase() {
 	intervals := r.machine.Intervals()
 	r.withdraw()
@@ -301,7 +311,6 @@ func (r *Replica) erase() {
 	}
 	r.deleteRecord(r.buffer)
 	r.buffer.Commit()
-	r.host.Store.Flush()
 }
 
 // withdraw takes a halted replica out of its host.

@@ -26,6 +26,7 @@ const (
 
 var (
 	errChanged    = errors.New("the range changed meanwhile")
+	errFrozen     = errors.New("the range is being retired")
 	errLastPair   = errors.New("a range keeps at least two voters")
 	errUncopyable = errors.New("a bad block keeps the range from being copied")
 )
@@ -203,7 +204,9 @@ func (r *Replica) applyChange(e *raftpb.Entry) (change raftpb.ConfChangeI, annou
 		r.recordCommit(e.Index)
 	}
 	outcome := errChanged
-	if d := r.machine.Descriptor(); d.Generation == binary.BigEndian.Uint32(decoded.Context) {
+	if d := r.machine.Descriptor(); d.Frozen { // its successor's generation must stay the higher
+		outcome = errFrozen
+	} else if d.Generation == binary.BigEndian.Uint32(decoded.Context) {
 		r.machine.SetMembers(confchange.Apply(d.Replicas, decoded), confchange.ObserversAfter(d, decoded))
 		r.publish()
 		change, outcome = decoded, nil

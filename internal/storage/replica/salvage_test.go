@@ -159,6 +159,7 @@ func TestALoneVoterTakesARangeThatHasSplitOffOnlyOnItsLearner(t *testing.T) {
 		right := h.Holding("x")
 		r.check(right.halt())
 		right.erase()
+		right.host.Store.Flush()
 		h.dropLog(secondRange, right.id)
 		r.loseState("b")
 		r.servesAfterRestarts(map[base.Key]string{"x": "1"})

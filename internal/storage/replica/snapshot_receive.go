@@ -168,5 +168,6 @@ func (h *Host) makeWay(d base.Descriptor, rec record.Record) error {
 		return err
 	}
 	old.erase()
+	h.Store.Flush()
 	return h.admit(d, rec) // it went on applying until it halted, so it may have split or overtaken the snapshot
 }

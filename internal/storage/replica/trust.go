@@ -33,19 +33,30 @@ type trust struct {
 	vouched bool
 	meta    bool // its replica of the meta group has been confirmed
 	// spans, in the order of their starts, have only ranges that were confirmed here or were created after the run began.
-	// Ranges never merge, so no earlier run had any replica that lies within one.
+	// Within one founding ranges never merge, so no earlier run had any replica that lies within one. See [trustedSpan].
 	spans []base.Span
+}
+
+// trustedSpan returns the place of a range among the trusted spans. Each founding has keys of its own there, beyond those of all tables.
+// Otherwise an old disk could have a retired range confirmed, and so be trusted for a later one whose votes it has forgotten.
+func trustedSpan(d base.Descriptor) base.Span {
+	if d.Founding == 0 {
+		return d.Span
+	}
+	prefix := base.RowKey(math.MaxUint32, binary.BigEndian.AppendUint64(nil, uint64(d.Founding)))
+	return base.Span{Start: prefix + d.Span.Start, End: prefix + d.Span.End}
 }
 
 func (t *trust) covers(d base.Descriptor) bool {
 	if t.vouched || d.ID == base.MetaRange {
 		return t.vouched || t.meta
 	}
-	i, found := t.place(d.Span)
+	span := trustedSpan(d)
+	i, found := t.place(span)
 	if !found {
 		i--
 	}
-	return i >= 0 && d.Span.End <= t.spans[i].End
+	return i >= 0 && span.End <= t.spans[i].End
 }
 
 func (t *trust) place(s base.Span) (int, bool) {
@@ -53,19 +64,25 @@ func (t *trust) place(s base.Span) (int, bool) {
 }
 
 func (t *trust) add(d base.Descriptor) {
-	switch i, found := t.place(d.Span); {
+	span := trustedSpan(d)
+	switch i, found := t.place(span); {
 	case d.ID == base.MetaRange:
 		t.meta = true
 	case found:
-		t.spans[i].End = max(t.spans[i].End, d.Span.End)
+		t.spans[i].End = max(t.spans[i].End, span.End)
 	case !t.covers(d):
-		t.spans = slices.Insert(t.spans, i, d.Span)
+		t.spans = slices.Insert(t.spans, i, span)
 	}
 }
 
 // addTablesAfter covers every table that has yet to be created.
 func (t *trust) addTablesAfter(last base.TableID) {
 	t.add(base.Descriptor{Span: base.Span{Start: base.TableSpan(last).End, End: base.TableSpan(math.MaxUint32 - 1).End}})
+}
+
+// ExpectFoundingsAfter names the last founding that there was at some moment since the host started.
+func (h *Host) ExpectFoundingsAfter(last base.Founding) {
+	h.ExpectRanges([]base.Span{{Start: trustedSpan(base.Descriptor{Founding: last + 1}).Start, End: trustedSpan(base.Descriptor{Founding: math.MaxUint64}).End}})
 }
 
 // ExpectRanges names some spans in which no range had been created, at some moment since the host started.
@@ -225,7 +242,7 @@ func (g *group) confirmMembers() (awaits bool) {
 
 // takeConfirmation takes a leader's word, which has the keys that the range still had after the confirming entry.
 func (g *group) takeConfirmation(m *wire.Message) {
-	d := base.Descriptor{ID: g.rangeID}
+	d := base.Descriptor{ID: g.rangeID, Founding: g.Descriptor().Founding}
 	if _, err := d.Span.UnmarshalMsg(m.Context); err == nil && m.Commit == g.stepper.trust.run {
 		g.stepper.trust.add(d)
 		g.becomeConfirmed()

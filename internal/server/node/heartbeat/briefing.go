@@ -12,6 +12,7 @@ import (
 func (s *Sender) absorb(b *control.Briefing) {
 	if b.Catalog != nil {
 		s.cfg.Host.SetExpulsions(b.Catalog.LastTable, b.Catalog.Expelled)
+		s.cfg.Host.ExpectFoundingsAfter(base.Founding(b.Catalog.LastFounding))
 		s.cfg.Book.Learn(b.Catalog.Nodes)
 		s.cfg.Peers.SetRoster(s.cfg.Peers.Roster().With(b.Catalog.Nodes))
 		coordinators := len(meta.StorageNode.Among(b.Catalog.Nodes))
@@ -53,6 +54,9 @@ func (s *Sender) absorb(b *control.Briefing) {
 	s.cfg.Exports.Prune(view)
 	s.cfg.Host.Store.ShredDeletionsIf(mustShred(view))
 	s.logEndings(old, view)
+	if old != nil && old.LastFounding != view.LastFounding {
+		s.cfg.Keeper.Nudge()
+	}
 	if old == nil || !sameTables(old, view) {
 		s.cfg.Router.Map.Prune(b.Catalog)
 		s.news.briefed.Prune(b.Catalog)

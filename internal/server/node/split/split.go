@@ -44,8 +44,15 @@ type Splitter struct{ cfg Config }
 // New returns a splitter.
 func New(cfg Config) *Splitter { return &Splitter{cfg} }
 
-// CheckRoomAt fails if the cluster would have too many ranges once one began at a key.
+// CheckRoomAt fails if the cluster would have too many ranges once one began at a key of a load.
+// A load may always have as many as the table that it replaces, since that is a way to have fewer.
 func (s *Splitter) CheckRoomAt(key base.Key) error {
+	view := s.cfg.Directory.Last()
+	if hidden := view.TableByID(key.Table()); hidden != nil {
+		if old := view.Table(hidden.Schema.Definition().Name); old != nil && s.cfg.Ranges.Count(hidden.ID) < s.cfg.Ranges.Count(old.ID) {
+			return nil
+		}
+	}
 	return s.checkRangeCount(s.newStarts([]base.Key{key}))
 }
 
@@ -137,7 +144,11 @@ func (s *Splitter) splitAt(ctx context.Context, keys []base.Key) error {
 
 func (s *Splitter) split(ctx context.Context, key base.Key) error {
 	for ctx.Err() == nil {
-		reply := s.cfg.Cluster.Send(ctx, time.Second, ranges.NewSplit(key, control.NewRangeID()))[0]
+		parent, _ := s.cfg.Ranges.Find(key)
+		version := s.cfg.Directory.Last().ClusterVersion
+		command := ranges.NewSplitOf(parent.Descriptor, version, key, control.NewRangeID())
+		command.Split.OnPurpose = version >= ranges.RetiringSince
+		reply := s.cfg.Cluster.Send(ctx, time.Second, command)[0]
 		if reply.Err == nil && reply.Status == ranges.OK {
 			return nil
 		}

@@ -1,0 +1,61 @@
+# Retiring empty ranges
+
+## The problem
+
+A table that is appended to and purged leaves empty ranges behind it, and each costs memory, idle CPU and about a millisecond of every export. A stress test of release 0.5 gave one 4 MB table more and more of them, on four nodes and three cores:
+
+| Ranges | Idle cores | A storage node's memory | `pull` | The nodes' CPU for it |
+|--:|--:|--:|--:|--:|
+| 87 | 0.17 | 129 MB | 0.6 to 0.7 s | 0.6 s |
+| 3,087 | 0.50 | 176 MB | 3 s | 4 to 7 s |
+| 12,731 | 1.56 | 345 MB | 28 to 46 s | 56 to 96 s |
+
+If a tenth of production's writes are appends, each node gains about 570 replicas a day, and reaches its limit of 100,000 in six months.
+
+## The options
+
+Only the last was built. The others lost on reasoning.
+
+| Design | Why not |
+|---|---|
+| The left neighbour grows over the empty range | It is the only one that also removes a lone empty range. But a replica's keys would grow as it applies its log. One that lags could then grow over a later range that its node has been sent meanwhile, and replay old writes into that. The usual cure is to move both ranges to the same nodes and wait for every replica, so one dead node stops it. And it puts ranges with rows at risk. |
+| A recovery of the run, in a later era | A recovery ends the table's exports, stays in the catalog for good, and begins with one replica. Each takes two of the 65,536 eras, so a queue that retires twice a minute would run out in 11 days. |
+| Freezing that can be undone | Whether to thaw or to replace is one more decision that must survive every crash. Replacing a lone frozen range by an equal one costs little, and needs none. |
+| **Freeze, and found one successor** | No replica ever grows, and no range with rows takes part. A table keeps one empty range for each gap between ranges with rows, so at most twice as many as it needs, and one more. |
+
+## The protocol
+
+[The manual](../docs/replication.md#retiring-ranges) has the three steps. `meta.TestEveryOrderOfARetirement` tries every order of them among prepares, commits, outcomes, a pin, splits, moves, and both kinds of recovery.
+No old range ever goes away there, and any may be sent anything, which covers stale routes and old disks. It has two keys. With two transactions and five ranges it has 3.9 million states, and the quick run has 380,000. Each of its nine rules is needed:
+
+| Without the rule that | This happens |
+|---|---|
+| Only a range with no row, lock, outcome or history freezes | One of those is lost. |
+| It freezes only if the meta group has finished its pins | The successor misses a pin that was armed. |
+| A frozen range takes no write and serves no read | Two ranges have one key. |
+| It takes no pin | A stale route arms it in place of its successor. |
+| It neither splits nor moves | Its generation passes its successor's, and it gets a second one. |
+| A successor takes over the pins | An export loses its instant. |
+| A range has no successor once the map has a later one | A repeated request founds two. |
+| A recovery replaces only the ranges that it was planned for | It cuts a successor in two, and the rest has no range. |
+| A recovered meta group enters its catalog's successors in the map | It founds a second, while a node makes the first. |
+
+**Trust goes by founding.** A node trusts its disk for any replica within a span that it has had confirmed, since such a replica must be new. After a retirement that is false:
+an old image has the retired range confirmed by other leftovers, and is then trusted for a part of the successor with the same keys, whose votes it has forgotten. `meta.TestAnOldDiskIsNotTrustedForASuccessor` finds that in seven steps.
+So each founding has its own spans, and a node trusts every founding that is later than the first catalog of its run. A successor thus begins confirmed, and needs only two of its three nodes.
+
+**Pins.** A table may never be without a snapshot, so a successor has its predecessors' ready pins, at which it has no row. It also needs the pieces that start among its keys. Nearly all of those are of empty sections,
+and a daily snapshot would make it carry one for each range that was ever retired. So an export takes an empty section for its own piece, and a successor inherits only the pieces of sections with rows.
+
+**Outcomes.** A split used to give both halves all epochs of outcomes, so a half with no record would have stayed for up to 24 minutes. A split now looks.
+
+## What the model missed
+
+The model treats a transaction as one key, and a Raft group as one machine. The simulation, which runs the real state machines, and the whole nodes found the rest.
+
+- **One attempt, two prepares, one range.** A coordinator with an old map divides its writes between two retired ranges, and both parts reach the successor. The second replaced the first, and an acknowledged write was lost. That failed 15 of the first 200 seeds.
+  A range now answers a second prepare of one attempt as stale. A recovery that joins two lost neighbours had the same hole.
+- **A late copy of a split** used to be harmless, since its key began a range for ever. In a successor it made a second range with a retired one's id. A split now names its founding. Nodes never send one twice, but the simulation does.
+- **A sleeping successor is never sent to an old disk.** Its leader takes the follower to be level, and no replica there announces itself. The status showed a whole cluster, and the next failure stopped the range.
+  That held for any range that had come to the node after its image. A node now wakes, at its start, the ranges that the map gives it and that it lacks.
+- **A replica that lags may have yet to split.** Deleting it could take the second copy of a living half. This came from reading the code. So a table's ranges freeze only while all of them have leaders, and such a replica is deleted only once a majority of each half exists without it.
