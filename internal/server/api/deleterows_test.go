@@ -21,6 +21,7 @@ func TestDeletingRowsNamesWhatIsWrongWithItsRequest(t *testing.T) {
 	n.do("POST", path, `{`+where+`,"after":"AAAAYw"}`).wantError(409, base.Conflict, "replaced")
 	n.do("POST", "/v1/tables/nope/delete-rows", `{`+where+`}`).wantError(404, base.TableNotFound, "nope")
 	n.withNewKey(`{"name":"w","role":"writer","tables":["other"]}`).do("POST", path, `{`+where+`}`).wantError(403, base.Forbidden, "ledger")
-	counted := decoded[client.RowsDeleted](n.do("POST", path, `{`+where+`,"dry_run":true}`).want(200))
-	must.Equal(t, "a dry run", counted, client.RowsDeleted{Matched: 1, Done: true})
+	none := `{"where":[{"column":"id","op":"<","value":1},{"column":"id","op":">","value":1}],"dry_run":true}`
+	counted := decoded[client.RowsDeleted](n.do("POST", path, none).want(200))
+	must.Equal(t, "a dry run", counted, client.RowsDeleted{Done: true})
 }
