@@ -147,19 +147,30 @@ func TestProgressOutlastsADeadlineAndAnOutageThatEndsTheExports(t *testing.T) {
 	args := []string{"accounts", "--snapshot", "monday", "--idle", "2s", "--limit-rate", "1MB"}
 	whole := b.sync(0, append([]string{"other"}, args...)...).WireBytes
 	args = append([]string{"books"}, args...)
-	before, _ := b.link.totals()
-
-	b.link.failAfter(whole * 4 / 10)
-	b.sync(4, append(args, "--deadline", "4s")...)
-	b.link.failAfter(whole * 3 / 10)
-	outlasting := b.start(args...)
-	await(t, "the link to fail", b.link.isDown)
-	await(t, "the export to end", func() bool { return len(b.activeExports()) == 0 })
-	b.link.mend()
-	outlasting.ends(0)
-	b.holds(view{"accounts": want["accounts"]})
-	if after, _ := b.link.totals(); after-before > whole*16/10 {
-		t.Errorf("the link carried %d bytes for a copy of %d", after-before, whole)
+	for name, stop := range map[string]func() (rest *running){
+		"a deadline": func() *running {
+			for !b.link.isDown() { // on a crowded machine, the deadline may come first
+				b.sync(4, append(args, "--deadline", "4s")...)
+			}
+			return b.start(args...)
+		},
+		"an outage": func() *running {
+			outlasting := b.start(args...)
+			await(t, "the link to fail", b.link.isDown)
+			return outlasting
+		},
+	} {
+		b.shell("rm -rf books")
+		b.link.failAfter(whole * 3 / 4)
+		rest := stop()
+		await(t, "the export to end", func() bool { return len(b.activeExports()) == 0 })
+		before, _ := b.link.totals()
+		b.link.mend()
+		rest.ends(0)
+		b.holds(view{"accounts": want["accounts"]})
+		after, _ := b.link.totals()
+		t.Logf("after %s, the link carried %d bytes of a copy of %d", name, after-before, whole)
+		must.Equal(t, "it went on from its progress", after-before < whole*8/10, true)
 	}
 }
 
