@@ -29,6 +29,7 @@ var (
 
 // emptyFooter has the library write a file without rows, and so describe the columns.
 func emptyFooter(table schema.Definition, labels map[string]string) (format.FileMetaData, error) {
+	table.Columns = retyped(table.Columns, labels[documentsLabel], schema.JSON, schema.String)
 	columns, err := schemaOf(table)
 	if err != nil {
 		return format.FileMetaData{}, err

@@ -124,7 +124,7 @@ func AppendPartText(ctx context.Context, text, part []byte) (_ []byte, err error
 	if err != nil {
 		return nil, err
 	}
-	lines, err := newRenderer(file.Schema().Fields(), base.NDJSON)
+	lines, err := newRenderer(file, base.NDJSON)
 	for groups := file.RowGroups(); err == nil && len(groups) > 0; groups = groups[1:] {
 		text, err = lines.appendGroup(ctx, text, groups[0])
 	}

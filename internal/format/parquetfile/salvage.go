@@ -43,7 +43,7 @@ func (s *Salvager) Add(ctx context.Context, file io.ReaderAt, size int64, done f
 	if err != nil {
 		return err
 	}
-	lines, err := newRenderer(opened.Schema().Fields(), s.format)
+	lines, err := newRenderer(opened, s.format)
 	if err != nil {
 		return err
 	}

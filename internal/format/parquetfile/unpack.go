@@ -31,7 +31,7 @@ func Unpack(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (lab
 	if err != nil {
 		return nil, err
 	}
-	lines, err := newRenderer(opened.Schema().Fields(), base.NDJSON)
+	lines, err := newRenderer(opened, base.NDJSON)
 	if err != nil {
 		return nil, err
 	}
@@ -83,15 +83,17 @@ type renderer struct {
 	header   []byte
 }
 
-func newRenderer(fields []parquet.Field, as base.Format) (_ *renderer, err error) {
+func newRenderer(file *parquet.File, as base.Format) (_ *renderer, err error) {
 	r := new(renderer)
-	for _, field := range fields {
+	for _, field := range file.Schema().Fields() {
 		column, ok := columnOf(field)
 		if !ok {
 			return nil, fmt.Errorf("column %q has a type that pull does not write", field.Name())
 		}
 		r.columns = append(r.columns, column)
 	}
+	documents, _ := file.Lookup(documentsLabel)
+	r.columns = retyped(r.columns, documents, schema.String, schema.JSON)
 	// A table needs a primary key, which the file does not name and the lines do not depend on. Any column will do that could be one.
 	for _, key := range r.columns {
 		var table *schema.Table

@@ -1,10 +1,12 @@
 package week
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -94,6 +96,26 @@ func TestOnlyTheTablesThatAreLackingOrAlteredAreFetched(t *testing.T) {
 	}
 	b.sync(0, "books", "entries", "--snapshot", "monday")
 	b.holds(view{"entries": want["entries"]})
+}
+
+func TestTheSecondNightFetchesLittleEvenWithAnotherColumn(t *testing.T) {
+	b := books{rig: newRig(t, 1, 10_000, "--split-bytes=256MiB")} // with tiny pieces, HTTP's headers would be most of it
+	for _, flags := range [][]string{nil, {"--format", "csv"}, {"--format", "csv", "--zstd"}} {
+		b.shell("rm -rf books")
+		args := append([]string{"books", "accounts"}, flags...)
+		whole := b.sync(0, args...).WireBytes
+		b.alter("accounts", client.TableChange{Add: []client.Column{{Name: fmt.Sprint("extra", len(flags)), Type: "int64", Nullable: true}}})
+		var ops []client.Op
+		for id, r := range b.tables["accounts"].rows {
+			r["balance"] = id * len(flags)
+			ops = append(ops, b.put("accounts", r))
+		}
+		b.commit(ops)
+		if o := b.sync(0, args...); o.WireBytes > whole/4 || o.stderr != "" {
+			t.Errorf("%v: %+v, after a whole copy of %d bytes", flags, o, whole)
+		}
+		b.holds(view{"accounts": b.view()["accounts"]})
+	}
 }
 
 func TestKeepRemovesOnlyWhatSyncMade(t *testing.T) {

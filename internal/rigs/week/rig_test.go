@@ -51,12 +51,12 @@ type rig struct {
 	dir     string // where commands run
 }
 
-// newRig makes the test parallel.
-func newRig(t *testing.T, seed uint64, accounts int) *rig {
+// newRig makes the test parallel. Its pieces have only 32 KB, unless the flags say otherwise.
+func newRig(t *testing.T, seed uint64, accounts int, nodeFlags ...string) *rig {
 	t.Parallel()
 	r := &rig{t: t, link: newLink(t), dir: must.Get(filepath.EvalSymlinks(t.TempDir()))}
 	r.cluster = must.Get(localcluster.Start(t.Context(), localcluster.Config{
-		Binary: binary(), Dir: t.TempDir(), Nodes: 1, ExportNodes: 1, NodeFlags: []string{"--split-bytes=262144", "--public-url=" + r.link.url()},
+		Binary: binary(), Dir: t.TempDir(), Nodes: 1, ExportNodes: 1, NodeFlags: append([]string{"--split-bytes=262144", "--public-url=" + r.link.url()}, nodeFlags...),
 	}))
 	t.Cleanup(r.cluster.Kill)
 	r.link.leadTo(r.cluster.ExportNodes()[0].URL)

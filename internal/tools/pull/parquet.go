@@ -17,11 +17,11 @@ func (j Job) newParquetWriter(w io.Writer, export client.Export, size int64) (*p
 		return nil, fmt.Errorf("export %s does not describe its columns", export.ID)
 	}
 	labels := map[string]string{exportLabel: export.ID, snapshotLabel: export.SnapshotTS.String()}
-	table := *export.Schema
-	if j.UUIDsAsText {
-		table = parquetfile.WithUUIDsAsText(table)
+	source := parquetfile.Export{Table: *export.Schema, Rows: export.Rows, Bytes: export.Bytes, Labels: labels}
+	if j.PlainTypes {
+		source = source.WithPlainTypes()
 	}
-	return parquetfile.NewWriter(w, parquetfile.Export{Table: table, Rows: export.Rows, Bytes: export.Bytes, Labels: labels}, size)
+	return parquetfile.NewWriter(w, source, size)
 }
 
 // asParquet returns a stream as a file with its size, if it is a file that ends as Parquet does. An export ends with a line feed.

@@ -59,8 +59,8 @@ type Job struct {
 	Shard client.Shard
 	// OwnFolder says that the other shards go elsewhere, so that the folder is to show this one's parts without them.
 	OwnFolder bool
-	// UUIDsAsText has a [Parquet] file hold a uuid as a string, since Spark refuses a file with Parquet's own type.
-	UUIDsAsText bool
+	// PlainTypes has a [Parquet] file hold a uuid or a document as a string, which every reader takes.
+	PlainTypes bool
 	// SkipSHA256 leaves out the copy's hashes, so that the result has none and the cluster is left none.
 	SkipSHA256 bool
 

@@ -95,8 +95,8 @@ func (t *Target) gather(ctx context.Context, order *mirror.Order, next *Manifest
 			next.Tables[i], sources[i] = held, source{path: t.copyDir(t.name) + held.File}
 			continue
 		}
-		job.Container, job.UUIDsAsText = t.container(), true
-		if had && job.Container != pull.Parquet && held.File == job.FileName() {
+		job.Container, job.PlainTypes = t.container(), true
+		if had {
 			job.Base = t.copyDir(t.name) + held.File
 		}
 		lacking, jobs, exports = append(lacking, i), append(jobs, job), append(exports, order.Exports[i])
