@@ -32,7 +32,7 @@ func (c copies) Scan(_ base.Span, _ func(int) error, yield func(base.Timestamp, 
 
 func (copies) Span() base.Span { return base.TableSpan(1) }
 
-func newRenderer(t *testing.T) *Renderer {
+func newRenderer(t testing.TB) *Renderer {
 	counts := metrics.New(nil, nil, nil)
 	pacer := pace.New(governor.Start(t.Context(), governor.Config{Dedicated: true}), counts)
 	return &Renderer{codec: must.Get(piece.NewCodec()), pacer: pacer, metrics: counts, log: slog.New(slog.DiscardHandler)}
