@@ -48,8 +48,3 @@ func (d *disk) write(ctx context.Context, f *os.File, p []byte, at int64) error 
 	}
 	return nil
 }
-
-// WriteAt writes to a file that is not a cache's, at the pace of one that is.
-func WriteAt(ctx context.Context, pacer *pace.Pacer, f *os.File, p []byte, at int64) error {
-	return (&disk{pacer}).write(ctx, f, p, at)
-}

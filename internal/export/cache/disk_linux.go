@@ -13,3 +13,8 @@ func readNothingAhead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FAD
 func startWriteBack(f *os.File, at int64, bytes int) {
 	_ = unix.SyncFileRange(int(f.Fd()), at, int64(bytes), unix.SYNC_FILE_RANGE_WRITE)
 }
+
+// awaitWriteBack waits until the disk has taken that part.
+func awaitWriteBack(f *os.File, at int64, bytes int) {
+	_ = unix.SyncFileRange(int(f.Fd()), at, int64(bytes), unix.SYNC_FILE_RANGE_WAIT_AFTER)
+}

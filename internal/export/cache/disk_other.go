@@ -7,3 +7,5 @@ import "os"
 func readNothingAhead(*os.File) {}
 
 func startWriteBack(*os.File, int64, int) {}
+
+func awaitWriteBack(*os.File, int64, int) {}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
+	"github.com/quarrytide/tidemark/internal/export/cache"
 	"github.com/quarrytide/tidemark/internal/export/metrics"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
@@ -42,6 +43,7 @@ func TestALogAndThenItsFileAreDiscardedUnlessTheirRowsMatchTheInstantsTotals(t *
 	for tenant, sound := range map[int]bool{1: true, 2: false} {
 		s := &Supplier{standing: must.Get(standing.Open(t.TempDir(), memory.Scale{}, slog.New(slog.DiscardHandler))), metrics: metrics.New(nil, nil, nil)}
 		s.log, s.pacer = slog.New(slog.DiscardHandler), pace.New(unlimited{}, s.metrics)
+		s.background = &cache.BackgroundWriter{Pacer: s.pacer}
 		var builder standing.Builder
 		builder.Begin(plan, instant, false)
 		builder.Add(5, rowOf(tenant))

@@ -15,7 +15,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/export/cache"
 	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/render"
@@ -87,7 +86,7 @@ func (s *Supplier) keepSpilling(ctx context.Context) {
 }
 
 func (s *Supplier) standingWriter(ctx context.Context) standing.Writer {
-	return func(f *os.File, p []byte, at int64) error { return cache.WriteAt(ctx, s.pacer, f, p, at) }
+	return func(f *os.File, p []byte, at int64) error { return s.background.WriteAt(ctx, f, p, at) }
 }
 
 // upkeep is a file that a survey has found to be missing or stale, or to need a new log.

@@ -93,6 +93,7 @@ type Supplier struct {
 	cache             *cache.Cache // of the pieces whose home this is
 	borrowed          *cache.Cache // of other homes' pieces, while clients pass through them
 	standing          *standing.Files
+	background        *cache.BackgroundWriter // of those
 	standingFileBytes int64
 	peers             *peers
 	closed            atomic.Bool
@@ -151,7 +152,7 @@ func New(cfg Config) (*Supplier, error) {
 	s := &Supplier{
 		descriptions: descriptions, encoding: piece.LanesOf(render.Slots(cfg.Memory)), holding: piece.LanesOf(heldPerSlot * render.Slots(cfg.Memory)),
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
-		cache: own, borrowed: borrowed, standing: files, standingFileBytes: max(cfg.Memory.Bytes(mostFileBytes), sorted.BatchBytes),
+		cache: own, borrowed: borrowed, standing: files, background: &cache.BackgroundWriter{Pacer: cfg.Pacer}, standingFileBytes: max(cfg.Memory.Bytes(mostFileBytes), sorted.BatchBytes),
 		peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
 		calls: callLimits{self: cfg.Source.Self, slots: render.Slots(cfg.Memory), lines: map[callKind]*callLine{}}, sortingAhead: sortingSections{all: map[sortedID]bool{}},
 		sorting: newSortingLanes(cfg.Memory), measurements: measurements, directories: directories, places: places,

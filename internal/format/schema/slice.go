@@ -150,14 +150,18 @@ func (s *Filter) Project(row Row) Row {
 	if s.table.Width() == s.source.Width() {
 		return row
 	}
+	// The result is scratch, and then what run has ahead of row.
+	run := row
 	s.scratch = s.scratch[:0]
-	for i, shown := range s.shown {
+	for i, hidden := 0, s.source.Width()-s.table.Width(); hidden > 0; i++ {
 		rest := s.source.columns[i].skip(row)
-		if shown {
-			s.scratch = append(s.scratch, row[:len(row)-len(rest)]...)
+		if !s.shown[i] {
+			s.scratch, run = append(s.scratch, run[:len(run)-len(row)]...), rest
+			hidden--
 		}
 		row = rest
 	}
+	s.scratch = append(s.scratch, run...)
 	return s.scratch
 }
 
