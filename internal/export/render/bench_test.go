@@ -15,8 +15,9 @@ import (
 // BenchmarkSlicePiece renders every twentieth row of each shape of table, as a usual piece and as a small slice's only one.
 func BenchmarkSlicePiece(b *testing.B) {
 	n := newRenderer(b)
-	for _, shape := range []ledger.Shape{ledger.Accounts, ledger.Tickets, ledger.Events, ledger.Orders, ledger.Features, ledger.Articles} {
-		l := must.Get(ledger.New(ledger.Spec{Seed: 1, Rows: 50_000_000, Width: 400, Key: ledger.IntKey, Shape: shape}))
+	for _, spec := range []ledger.Spec{{Width: 1667}, {Width: 400}, {Shape: ledger.Tickets}, {Shape: ledger.Events}, {Shape: ledger.Orders}, {Shape: ledger.Features}, {Shape: ledger.Articles}} {
+		spec.Seed, spec.Rows, spec.Key, spec.Width = 1, 50_000_000, ledger.IntKey, max(spec.Width, ledger.MinWidth)
+		l := must.Get(ledger.New(spec))
 		table := must.Get(schema.Compile(l.Table("t")))
 		for _, kilobytes := range []int64{2500, 500} {
 			var rows []byte
@@ -26,7 +27,7 @@ func BenchmarkSlicePiece(b *testing.B) {
 				rows = append(binary.AppendUvarint(rows, uint64(len(row))), row...)
 				req.Want.Add(piece.Tally{Rows: 1, Size: table.Measure(row).In[base.NDJSON]})
 			}
-			b.Run(fmt.Sprint(shape, "/", kilobytes, "KB"), func(b *testing.B) {
+			b.Run(fmt.Sprint(l.Shape, "-", l.Width, "/", kilobytes, "KB"), func(b *testing.B) {
 				var out piece.Buffer
 				for b.Loop() {
 					out.Frames, out.Index = out.Frames[:0], out.Index[:0]

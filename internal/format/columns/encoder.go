@@ -56,8 +56,8 @@ func (p *packer) worked(bytes int) {
 }
 
 // steps cuts a loop over values into short ones, and counts one byte of work for every valuesPerByte values.
-func (p *packer) steps(values []int64, valuesPerByte int) iter.Seq[[]int64] {
-	return func(yield func([]int64) bool) {
+func steps[T any](p *packer, values []T, valuesPerByte int) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
 		for step := range slices.Chunk(values, paceBytes) {
 			if !yield(step) {
 				return

@@ -29,10 +29,9 @@ func (p *packer) appendValues(dst []byte, values []int64) []byte {
 		distinct[place] ^= math.MinInt64
 		places[*slotOf(n.slots, n.distinct, key{low: uint64(distinct[place])})-1] = int64(place)
 	}
-	p.renumber(places)
 	second := len(dst)
 	dst = p.appendIntegers(appendCount(append(dst, dictionaryIntegers), len(distinct)), distinct)
-	return keepShorter(p.appendOffsets(dst, n.indexes), start, second)
+	return keepShorter(p.appendOffsets(dst, p.placesOf(n.indexes, places)), start, second)
 }
 
 // appendIntegers writes values as they are or as differences.
@@ -41,7 +40,7 @@ func (p *packer) appendIntegers(dst []byte, values []int64) []byte {
 		return dst
 	}
 	start := len(dst)
-	mayHelp, sureToHelp := deltasHelp(values)
+	mayHelp, sureToHelp := deltasHelp(len(values), func(i int) int64 { return values[i] })
 	if !sureToHelp {
 		dst = p.appendOffsets(append(dst, plainIntegers), values)
 	}
@@ -60,18 +59,19 @@ func (p *packer) appendIntegers(dst []byte, values []int64) []byte {
 
 // deltasHelp judges from a sample whether to store differences. They may help if they have clearly fewer bits than the values' own offsets.
 // They are sure to if neighbours are also far nearer to each other than to values from elsewhere in the run.
-func deltasHelp(values []int64) (may, sure bool) {
+func deltasHelp(count int, value func(i int) int64) (may, sure bool) {
 	const samples, farBits = 512, 6
-	least, stride := values[0], len(values)/samples|1
-	for i := 1; i < len(values); i += stride {
-		least = min(least, values[i])
+	least, stride := value(0), count/samples|1
+	for i := 1; i < count; i += stride {
+		least = min(least, value(i))
 	}
 	signedBits := func(n int64) int { return bits.Len64(uint64(n<<1 ^ n>>63)) }
 	var offsets, near, far int
-	for i := 1; i < len(values); i += stride {
-		offsets += bits.Len64(uint64(values[i] - least))
-		near += signedBits(values[i] - values[i-1])
-		far += signedBits(values[i]-values[i/2]) - farBits
+	for i := 1; i < count; i += stride {
+		v := value(i)
+		offsets += bits.Len64(uint64(v - least))
+		near += signedBits(v - value(i-1))
+		far += signedBits(v-value(i/2)) - farBits
 	}
 	may = near < offsets-offsets/16
 	return may, may && near < far
@@ -80,14 +80,14 @@ func deltasHelp(values []int64) (may, sure bool) {
 // appendOffsets appends values as offsets from the least of them. There must be at least one value.
 func (p *packer) appendOffsets(dst []byte, values []int64) []byte {
 	least, greatest := values[0], values[0]
-	for some := range p.steps(values, 8) {
+	for some := range steps(p, values, 8) {
 		least, greatest = bounds(some, least, greatest)
 	}
 	step, most := p.commonStep(values, least), uint64(greatest-least)
 	if step > 1 {
 		scaled := p.scratch.take(len(values))
 		copy(scaled, values)
-		for some := range p.steps(scaled, 2) {
+		for some := range steps(p, scaled, 2) {
 			for i, v := range some {
 				some[i] = least + int64(uint64(v-least)/step)
 			}
@@ -95,10 +95,10 @@ func (p *packer) appendOffsets(dst []byte, values []int64) []byte {
 		values, most = scaled, most/step
 	}
 	width := (bits.Len64(most) + 7) / 8
-	dst = append(binary.AppendUvarint(binary.AppendVarint(dst, least), step), byte(width))
+	dst = appendOffsetsHead(dst, least, step, width)
 	p.planes = resized(p.planes, 8*len(values))
 	at := 0
-	for some := range p.steps(values, 8) {
+	for some := range steps(p, values, 8) {
 		splitPlanes(p.planes[at:], len(values), some, least, width)
 		at += len(some)
 	}
@@ -106,6 +106,10 @@ func (p *packer) appendOffsets(dst []byte, values []int64) []byte {
 		dst = p.appendBytes(dst, plane, sampled)
 	}
 	return dst
+}
+
+func appendOffsetsHead(dst []byte, least int64, step uint64, width int) []byte {
+	return append(binary.AppendUvarint(binary.AppendVarint(dst, least), step), byte(width))
 }
 
 // splitPlanes writes at least width of the offsets' eight planes, which begin stride bytes apart.
@@ -145,7 +149,7 @@ func splitTwo(low, high []byte, values []int64, least int64, shift int) {
 
 // commonStep returns the greatest common divisor of the values' offsets.
 func (p *packer) commonStep(values []int64, least int64) (step uint64) {
-	for some := range p.steps(values, 4) {
+	for some := range steps(p, values, 4) {
 		for _, v := range some {
 			for offset := uint64(v - least); offset != 0; { // Euclid's algorithm
 				if step != 0 {
@@ -176,7 +180,7 @@ func (p *packer) appendFloats(dst []byte, floats []int64) []byte {
 
 // scale multiplies floats by a power of ten, and reports whether dividing gives every one of them back.
 func (p *packer) scale(scaled, floats []int64, power float64) bool {
-	for some := range p.steps(floats, 2) {
+	for some := range steps(p, floats, 2) {
 		for i, bits := range some {
 			product := math.Round(math.Float64frombits(uint64(bits)) * power)
 			scaled[i] = int64(product)

@@ -38,10 +38,10 @@ func (k key) hash() uint64 {
 // numbering numbers distinct keys in the order of their first use. Go's map takes five times as long.
 type numbering struct {
 	distinct []key
-	unsorted []key    // spare memory for [packer.renumber]
-	indexes  []int64  // into distinct, of each key that was added
+	indexes  []uint32 // into distinct, of each key that was added
 	slots    []uint32 // an index into distinct plus one, or zero; found by hash, and at most a quarter full
 	batch    [keyBatch]key
+	bounds   wordBounds // of a batch of words
 }
 
 // reset empties the table, and sizes it for about the expected number of distinct keys.
@@ -87,20 +87,20 @@ func (n *numbering) add(keys []key) {
 			count++
 			*slot = uint32(count)
 		}
-		indexes[i] = int64(*slot - 1)
+		indexes[i] = *slot - 1
 	}
 	n.distinct = distinct[:count]
 }
 
 // findKnown numbers the keys that are in the first slots that they could have, lists the others, and returns how many those are.
 // It does not branch, so the processor waits for many slots at once.
-func findKnown(slots []uint32, distinct, keys []key, indexes []int64, missed *[keyBatch]uint16) (count uint64) {
+func findKnown(slots []uint32, distinct, keys []key, indexes []uint32, missed *[keyBatch]uint16) (count uint64) {
 	indexes = indexes[:len(keys)]
 	for i, k := range keys {
 		index := int64(slots[k.hash()&uint64(len(slots)-1)]) - 1
 		found := &distinct[index&^(index>>63)]
 		differ := (found.low ^ k.low) | (found.high ^ k.high) | uint64(index>>63)
-		indexes[i], missed[count%keyBatch] = index, uint16(i)
+		indexes[i], missed[count%keyBatch] = uint32(index), uint16(i)
 		count += (differ | -differ) >> 63
 	}
 	return count
@@ -127,12 +127,12 @@ func (p *packer) numberValues(count, share int, fill func(keys []key, from int))
 	return true
 }
 
-// sortNumbered returns the strings that have been numbered in a new order, and renumbers the indexes to suit. Common strings come
+// sortNumbered returns the strings that have been numbered in a new order, and the place of each in that. Common strings come
 // first, so that the high bytes of indexes compress. Those that are about as common are in alphabetical order, so that they share prefixes.
-func (p *packer) sortNumbered(distinct texts) texts {
+func (p *packer) sortNumbered(distinct texts) (sorted texts, places []int64) {
 	indexes, uses := p.numbering.indexes, p.scratch.take(distinct.len())
 	clear(uses)
-	for step := range p.steps(indexes, 8) {
+	for step := range steps(p, indexes, 8) {
 		for _, index := range step {
 			uses[index]++
 		}
@@ -152,28 +152,24 @@ func (p *packer) sortNumbered(distinct texts) texts {
 		places[index], order[next[r]] = next[r], index
 		next[r]++
 	}
-	sorted := p.newTexts(len(order), len(distinct.data))
-	for step := range p.steps(order, 1) {
+	sorted = p.newTexts(len(order), len(distinct.data))
+	for step := range steps(p, order, 1) {
 		for _, index := range step {
 			sorted.add(distinct.at(int(index)))
 		}
 	}
-	p.renumber(places)
-	return sorted
+	return sorted, places
 }
 
-// renumber moves each key to its place, and changes the indexes to suit. No key can be added or looked up after that.
-func (p *packer) renumber(places []int64) {
-	n := &p.numbering
-	n.distinct, n.unsorted, n.slots = resized(n.unsorted, len(places)), n.distinct, n.slots[:0]
-	for i, k := range n.unsorted {
-		n.distinct[places[i]] = k
-	}
-	for step := range p.steps(n.indexes, 8) {
-		for i, index := range step {
-			step[i] = places[index]
+// placesOf returns the place of each index.
+func (p *packer) placesOf(indexes []uint32, places []int64) []int64 {
+	placed := p.scratch.take(len(indexes))[:0]
+	for step := range steps(p, indexes, 8) {
+		for _, index := range step {
+			placed = append(placed, places[index])
 		}
 	}
+	return placed
 }
 
 // alphabetical returns the indexes of distinct strings in their order. A radix sort by

@@ -69,7 +69,7 @@ func (p *packer) digitGroups(t texts, holes []int, values *[256]byte) (groups []
 	length := int(t.ends[0])
 	for group := range slices.Chunk(holes, numberDigits) {
 		numbers, data := p.scratch.take(t.len()), t.data
-		for step := range p.steps(numbers, 1) {
+		for step := range steps(p, numbers, 1) {
 			if !readNumbers(step, data, length, group, values) {
 				return nil, false
 			}

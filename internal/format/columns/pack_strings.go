@@ -107,8 +107,8 @@ func (p *packer) dictionaryOf(t texts) (distinct texts, indexes []int64, ok bool
 			return texts{}, nil, false // two strings have one hash
 		}
 	}
-	distinct = p.sortNumbered(distinct)
-	return distinct, append(p.scratch.take(t.len())[:0], n.indexes...), true
+	distinct, places := p.sortNumbered(distinct)
+	return distinct, p.placesOf(n.indexes, places), true
 }
 
 // appendDistinct writes strings that seldom repeat as a whole.

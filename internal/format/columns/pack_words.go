@@ -53,7 +53,7 @@ func lettersOf(eight uint64) uint64 {
 func (p *packer) wordStarts(t texts, at cut) []int64 {
 	starts, data := p.scratch.take(len(t.data)/64+1), t.padded()
 	var lastLetter uint64
-	for step := range p.steps(starts, 1) {
+	for step := range steps(p, starts, 1) {
 		for i := range step {
 			var letters uint64
 			for j, bytes := 0, (*[64]byte)(data); j < 64; j += 8 {
@@ -74,28 +74,17 @@ func (p *packer) wordStarts(t texts, at cut) []int64 {
 // numberWords numbers the strings' words, and returns how many each string has. It returns nil if too many are distinct.
 func (p *packer) numberWords(t texts, c cut) (counts []int64) {
 	n, ends, data := &p.numbering, p.wordStarts(t, c), t.padded()
+	cutLongWords(ends)
 	n.reset(min(len(t.data)/32, maxWords/4-1))
-	keys, start := n.batch[:0], 0
-	for i := range ends {
-		for left := uint64(ends[i]); left != 0; left &= left - 1 {
-			end := 64*i + bits.TrailingZeros64(left)
-			for ; end-start > maxWordBytes; start += maxWordBytes {
-				ends[(start+maxWordBytes)>>6] |= 1 << ((start + maxWordBytes) & 63)
-				keys = append(keys, keyOfWord((*word)(data[start:]), maxWordBytes))
-				if len(keys) >= keyBatch-64 {
-					keys = p.addWords(keys)
-					if keys == nil {
-						return nil
-					}
-				}
-			}
-			keys, start = append(keys, keyOfWord((*word)(data[start:]), end-start)), end
-		}
-		if len(keys) >= keyBatch-64 || i == len(ends)-1 {
-			keys = p.addWords(keys)
-			if keys == nil {
-				return nil
-			}
+	for done, start := 0, 0; done < len(ends); {
+		var count int
+		done, count = listWords(&n.bounds, ends, done, start)
+		start = int(n.bounds[count])
+		keysOfWords(n.batch[:count], data, &n.bounds)
+		n.add(n.batch[:count])
+		p.worked(2 * count)
+		if len(n.distinct) > maxWords {
+			return nil
 		}
 	}
 	counts = p.scratch.take(t.len())
@@ -110,14 +99,62 @@ func (p *packer) numberWords(t texts, c cut) (counts []int64) {
 	return counts
 }
 
-// addWords returns the batch emptied, or nil if the vocabulary has grown too large.
-func (p *packer) addWords(keys []key) []key {
-	p.numbering.add(keys)
-	p.worked(2 * len(keys))
-	if len(p.numbering.distinct) > maxWords {
-		return nil
+// cutLongWords adds to a bitmap of where words end, so that none has over maxWordBytes.
+func cutLongWords(ends []int64) {
+	start := 0
+	for i := range ends {
+		left := uint64(ends[i])
+		gaps := ^left & (^left >> 1)
+		gaps &= gaps >> 2
+		gaps &= gaps >> 4
+		if gaps&(gaps>>(maxWordBytes-8)) == 0 && 64*i+bits.TrailingZeros64(left)-start <= maxWordBytes {
+			start = 64*i + 63 - bits.LeadingZeros64(left)
+			continue
+		}
+		for ; left != 0; left &= left - 1 {
+			end := 64*i + bits.TrailingZeros64(left)
+			for start += maxWordBytes; start < end; start += maxWordBytes {
+				ends[start>>6] |= 1 << (start & 63)
+			}
+			start = end
+		}
 	}
-	return keys[:0]
+}
+
+// wordBounds has where a batch's first word starts, and then where each ends. Its spare room lets a mask bound the place of each.
+type wordBounds [keyBatch + boundsAtOnce]uint32
+
+const boundsAtOnce = 12
+
+// listWords fills bounds with the words that end in the bitmap from one of its parts on. It returns the next part, and how many they are.
+// It writes several bounds whether there are so many or not, since a loop that ended with them would end where no processor can predict.
+func listWords(bounds *wordBounds, ends []int64, part, start int) (_, count int) {
+	bounds[0] = uint32(start)
+	for ; part < len(ends) && count < keyBatch-64; part++ {
+		left, at, to := uint64(ends[part]), uint32(64*part), uint(count+1)
+		for count += bits.OnesCount64(left); left != 0; to += boundsAtOnce {
+			next := (*[boundsAtOnce]uint32)(bounds[to%keyBatch:])
+			take := func() uint32 {
+				end := at + uint32(bits.TrailingZeros64(left))
+				left &= left - 1
+				return end
+			}
+			next[0], next[1], next[2], next[3] = take(), take(), take(), take()
+			next[4], next[5], next[6], next[7] = take(), take(), take(), take()
+			next[8], next[9], next[10], next[11] = take(), take(), take(), take()
+		}
+	}
+	return part, count
+}
+
+// keysOfWords is kept apart so that its few variables stay in registers.
+//
+//go:noinline
+func keysOfWords(keys []key, data []byte, bounds *wordBounds) {
+	start := int(bounds[0])
+	for i, end := range bounds[1:][:len(keys)] {
+		keys[i], start = keyOfWord((*word)(data[start:start+len(word{}):start+len(word{})]), int(end)-start), int(end)
+	}
 }
 
 // appendWords appends nothing if the strings have too many distinct words.
@@ -132,12 +169,37 @@ func (p *packer) appendWords(dst []byte, t texts) []byte {
 		vocabulary.data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(vocabulary.data, k.low), k.high)[:end]
 		vocabulary.ends = append(vocabulary.ends, int64(end))
 	}
-	dst = p.appendLiterally(appendCount(append(dst, wordStrings), vocabulary.len()), p.sortNumbered(vocabulary), sampled)
-	return p.appendIntegers(appendCount(p.appendIntegers(dst, counts), len(n.indexes)), n.indexes)
+	vocabulary, places := p.sortNumbered(vocabulary)
+	dst = p.appendLiterally(appendCount(append(dst, wordStrings), vocabulary.len()), vocabulary, sampled)
+	return p.appendPlaces(appendCount(p.appendIntegers(dst, counts), len(n.indexes)), n.indexes, places)
+}
+
+// appendPlaces appends what [packer.appendIntegers] would for the places of some indexes, which has each at least once and is at most maxWords long.
+// It passes over them once, and not four times.
+func (p *packer) appendPlaces(dst []byte, indexes []uint32, places []int64) []byte {
+	if mayHelp, _ := deltasHelp(len(indexes), func(i int) int64 { return places[indexes[i]] }); mayHelp || len(places) <= 1<<8 {
+		return p.appendIntegers(dst, p.placesOf(indexes, places))
+	}
+	p.planes = resized(p.planes, 2*len(indexes))
+	low, high, at := p.planes[:len(indexes)], p.planes[len(indexes):], 0
+	for some := range steps(p, indexes, 8) {
+		splitPlaces(low[at:], high[at:], some, places)
+		at += len(some)
+	}
+	return p.appendBytes(p.appendBytes(appendOffsetsHead(append(dst, plainIntegers), 0, 1, 2), low, sampled), high, sampled)
+}
+
+//go:noinline
+func splitPlaces(low, high []byte, indexes []uint32, places []int64) {
+	low, high = low[:len(indexes)], high[:len(indexes)]
+	for i, index := range indexes {
+		place := places[index]
+		low[i], high[i] = byte(place), byte(place>>8)
+	}
 }
 
 // firstWords returns the indexes of the words that have been numbered, as far as they make so many bytes.
-func (p *packer) firstWords(bytes int) []int64 {
+func (p *packer) firstWords(bytes int) []uint32 {
 	n, count := &p.numbering, 0
 	for ; bytes > 0; count++ {
 		bytes -= int(n.distinct[n.indexes[count]].high >> 56)
@@ -145,18 +207,36 @@ func (p *packer) firstWords(bytes int) []int64 {
 	return n.indexes[:count]
 }
 
-// newPairs returns about how many words follow one that they have not followed before.
-func (p *packer) newPairs(indexes []int64) int {
-	hashBits := max(bits.Len(uint(len(indexes)))+4, 6) // so at most one pair in 32 seems to repeat by chance
-	seen := p.scratch.take(1 << (hashBits - 6))
+// newPairs returns about how many words follow one that they have not followed before. It counts only the pairs with certain hashes, if that leaves enough.
+func (p *packer) newPairs(indexes []uint32) int {
+	const enoughBits = 15 // for an error of about a hundredth
+	dropped := max(bits.Len(uint(len(indexes)))-enoughBits, 0)
+	hashBits := max(bits.Len(uint(len(indexes)))-dropped+4, 6) // so at most one pair in 32 seems to repeat by chance
+	seen, hashes := p.scratch.take(1<<(hashBits-6)), p.scratch.take(paceBytes)
 	clear(seen)
-	var repeats, last int64
-	for step := range p.steps(indexes, 4) {
-		for _, index := range step {
-			hash := uint64(last<<16|index) * goldenRatio >> ((64 - hashBits) & 63)
-			repeats, last = repeats+seen[hash>>6]>>(hash&63)&1, index
+	fresh, last := int64(0), uint32(0)
+	for step := range steps(p, indexes, 4) {
+		for _, hash := range samplePairs(hashes, step, last, 64-dropped) {
+			hash := uint64(hash) << (dropped & 63) >> ((64 - hashBits) & 63)
+			fresh += ^seen[hash>>6] >> (hash & 63) & 1
 			seen[hash>>6] |= 1 << (hash & 63)
 		}
+		last = step[len(step)-1]
 	}
-	return len(indexes) - int(repeats)
+	return int(fresh) << dropped
+}
+
+// samplePairs returns, in hashes, those of each word and the one before that have at most so many bits.
+//
+//go:noinline
+func samplePairs(hashes []int64, indexes []uint32, last uint32, hashBits int) []int64 {
+	most, count := uint64(math.MaxUint64)>>(64-hashBits), 0
+	for _, index := range indexes {
+		hash := uint64(last<<16|index) * goldenRatio
+		hashes[count], last = int64(hash), index
+		if hash <= most {
+			count++
+		}
+	}
+	return hashes[:count]
 }
