@@ -2,6 +2,7 @@ package piece
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -88,8 +89,12 @@ func (b *Buffer) Mark() (rewind func()) {
 // Spares keeps memory for reuse, because each garbage collection adds to the latency of live requests.
 type Spares struct {
 	shelf memory.Shelf[[]byte]
-	most  int // bytes of one spare, if that is more than maxSpareBytes
+	short [shortBits + 1]memory.Shelf[[]byte] // each has spares of at least 2 to the power of its place
+	most  int                                 // bytes of one spare, if that is more than maxSpareBytes
 }
+
+// Spares of up to about 1<<shortBits are kept by their size. Among the others they would be taken for long pieces and thrown away, and short answers would hold long spares.
+const shortBits = 18
 
 // SpareFrames is memory for frames.
 var SpareFrames Spares
@@ -100,9 +105,11 @@ var SpareIndexes Spares
 // SpareBins is memory for parts of sorted batches. Those are longer than pieces, whose buffers are bounded only by their number.
 var SpareBins = Spares{most: 4 * maxSpareBytes}
 
-// Grow returns b with room for the given number of further bytes.
+// Grow returns b with room for the given number of further bytes. Zero asks for a long spare.
 func (s *Spares) Grow(b []byte, bytes int64) []byte {
-	if b == nil {
+	if size := bits.Len64(uint64(bytes - 1)); b == nil && size <= shortBits {
+		b, bytes = (*s.short[size].Get())[:0], 1<<size
+	} else if b == nil {
 		b = (*s.shelf.Get())[:0]
 	}
 	if len(b) == 0 && int64(cap(b)) < bytes {
@@ -113,7 +120,11 @@ func (s *Spares) Grow(b []byte, bytes int64) []byte {
 
 // Put gives up b's memory.
 func (s *Spares) Put(b []byte) {
-	if cap(b) > 0 && cap(b) <= max(s.most, maxSpareBytes) {
+	switch size := bits.Len(uint(cap(b))) - 1; {
+	case cap(b) == 0 || cap(b) > max(s.most, maxSpareBytes):
+	case size <= shortBits:
+		s.short[size].Put(&b)
+	default:
 		s.shelf.Put(&b)
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/patch"
@@ -77,7 +78,7 @@ func (h *Header) stretch(p part) patch.Stretch {
 
 // read appends the frames in some stretches of a part, and checks them.
 func (f *File) read(dst piece.Frames, p part, stretches patch.Layout) (piece.Frames, error) {
-	file, err := os.Open(f.path)
+	file, err := os.OpenFile(f.path, os.O_RDONLY|syscall.O_NONBLOCK, 0) // which means nothing for a file, but spares the runtime four calls
 	if err != nil {
 		return dst, err
 	}

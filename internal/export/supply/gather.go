@@ -184,7 +184,7 @@ func (s *Supplier) gatherFrom(ctx context.Context, req piece.Request, sources []
 		err = take(rows[i])
 	}
 	for _, answer := range answers {
-		giveBack(answer)
+		piece.SpareFrames.Put(answer)
 	}
 	return err
 }
@@ -195,7 +195,7 @@ type derived struct {
 	rows []byte
 }
 
-// fewRowBytes is the most that an answer's rows take without the spare memory for whole pieces. Most answers are far shorter.
+// fewRowBytes is the longest piece that is gathered without a lane.
 const fewRowBytes = 256 << 10
 
 // withRoom returns some rows with room for so many more bytes.
@@ -203,17 +203,8 @@ func withRoom(rows []byte, bytes int) []byte {
 	if len(rows)+bytes <= cap(rows) {
 		return rows
 	}
-	bytes = max(bytes, len(rows))
-	if len(rows)+bytes > fewRowBytes && cap(rows) <= fewRowBytes {
-		return append(piece.SpareFrames.Grow(nil, int64(len(rows)+bytes)), rows...)
-	}
-	return slices.Grow(rows, bytes)
-}
-
-func giveBack(rows []byte) {
-	if cap(rows) > fewRowBytes {
-		piece.SpareFrames.Put(rows)
-	}
+	defer piece.SpareFrames.Put(rows)
+	return append(piece.SpareFrames.Grow(nil, int64(len(rows)+max(bytes, len(rows)))), rows...)
 }
 
 // askSection puts a request to the home of its section, or to other nodes if that fails.
