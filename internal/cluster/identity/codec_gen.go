@@ -457,8 +457,8 @@ func (z *Mover) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.Waivers == nil {
 		zb0001Len--
@@ -471,6 +471,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.MadeUp == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
+	}
+	if z.Grants == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -618,6 +622,11 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "MadeUp"
 			o = append(o, 0xa6, 0x4d, 0x61, 0x64, 0x65, 0x55, 0x70)
 			o = msgp.AppendUint64(o, z.MadeUp)
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Grants"
+			o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x73)
+			o = msgp.AppendBool(o, z.Grants)
 		}
 	}
 	return
@@ -879,6 +888,12 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MadeUp")
 				return
 			}
+		case "Grants":
+			z.Grants, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grants")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -915,7 +930,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.CountsIn.Msgsize()
 	}
-	s += 7 + msgp.Uint64Size
+	s += 7 + msgp.Uint64Size + 7 + msgp.BoolSize
 	return
 }
 

@@ -60,6 +60,8 @@ type Report struct {
 	CountsIn *base.Descriptor `msg:",omitempty" since:"5"`
 	// MadeUp is the Seq below which its ranges have made up for whatever its log forgot.
 	MadeUp uint64 `msg:",omitempty" since:"5"`
+	// Grants says that the asker may succeed the run that it named, as far as this process is concerned.
+	Grants bool `msg:",omitempty" since:"6"`
 }
 
 // Waiver records that a node went on, in a way that no quorum would correct, while some members were not heard.

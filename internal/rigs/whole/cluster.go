@@ -52,7 +52,7 @@ func (c *Cluster) Add(role meta.NodeRole) *Machine {
 	label := fmt.Sprint("m", c.added)
 	m := &Machine{
 		Role: role, cluster: c, label: label, name: label, host: c.net.addHost(), clocks: clocks{name: label, made: time.Now()},
-		rng: rand.New(rand.NewPCG(c.Seed, c.added)), stored: Image{vfs.NewCrashableMem()},
+		rng: rand.New(rand.NewPCG(c.Seed, c.added)), stored: Image{vfs.NewCrashableMem()}, memory: newBootFiles(),
 	}
 	m.clocks.boot()
 	c.net.change(func() { c.net.names[label] = m.host })

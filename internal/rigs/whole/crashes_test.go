@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
 func TestANodeThatIsRestartedJustAfterAnothersCrashNeedsNoOperator(t *testing.T) {
@@ -29,14 +27,17 @@ func TestANodeThatIsRestartedJustAfterAnothersCrashNeedsNoOperator(t *testing.T)
 }
 
 func TestANodeThatIsRestartedJustAfterAnotherMachineGoesSilentNeedsNoOperator(t *testing.T) {
-	known.Bug(t, "waits-for-operator", shownBy(t, Options{Storage: 3}, func(c *Cluster) error {
+	story := shownBy(t, Options{Storage: 3}, func(c *Cluster) error {
 		c.Storage[2].PowerOff()
 		time.Sleep(5 * time.Second)
 		c.Storage[1].Stop()
 		c.Storage[1].Start()
 		time.Sleep(5 * time.Second)
 		return serves(c.Storage[0], counterRow)
-	}))
+	})
+	if err := story(); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestANodeThatStopsDuringAnothersShortPauseLeavesThatItsVote(t *testing.T) {

@@ -379,7 +379,7 @@ func TestARunThatWasConfirmedOutranksAnEarlierNumberForGood(t *testing.T) {
 		for _, m := range peers {
 			saved[m] = m.Image()
 		}
-		original.Restart()
+		cutPower(0, original) // so that it begins a line, and is confirmed anew
 		c.AwaitWhole()
 		twin := c.Add(meta.StorageNode)
 		twin.PutBack(image)

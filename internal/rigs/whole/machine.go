@@ -57,8 +57,9 @@ type Machine struct {
 
 	mu      sync.Mutex
 	rng     *rand.Rand
-	name    string   // that its node advertises
-	stored  Image    // while no process runs
+	name    string // that its node advertises
+	stored  Image  // while no process runs
+	memory  *bootFiles
 	process *process // nil if none runs
 	orders  int      // counts starts and stops, of which a later one calls a planned restart off
 	off     bool
@@ -132,7 +133,7 @@ func (m *Machine) startWith(carryover string) {
 	}
 	cfg := node.Config{
 		Machine: node.Machine{
-			FS: p.disk, Dial: p.sockets.dial, Cores: idleCores{}, CacheDir: must.Get(os.MkdirTemp(c.dir, "cache")),
+			FS: p.disk, Dial: p.sockets.dial, Cores: idleCores{}, CacheDir: must.Get(os.MkdirTemp(c.dir, "cache")), OpenBootFile: m.memory.open,
 			Clock: boottime.Clock{Source: m.clocks.forProcess()},
 			AtExit: func(c io.Closer) {
 				leftOpen.Lock()
@@ -216,6 +217,9 @@ func (m *Machine) exited(p *process, err error) {
 func (m *Machine) end(powerCut bool) {
 	m.orders++
 	m.off = m.off || powerCut
+	if powerCut {
+		m.memory = newBootFiles()
+	}
 	if m.process == nil {
 		m.cluster.net.change(func() { m.host.on = !m.off })
 		return
@@ -224,6 +228,7 @@ func (m *Machine) end(powerCut bool) {
 	m.process = nil
 	p.ended.Store(true)
 	p.sockets.end(powerCut)
+	m.memory = m.memory.clone()
 	if powerCut {
 		m.stored = p.disk.afterPowerCut(m.rng)
 	} else {

@@ -48,13 +48,16 @@ func serves(m *Machine, row string) error {
 }
 
 func TestARestartJustAfterAnotherNodesDeathNeedsNoOperator(t *testing.T) {
-	known.Bug(t, "waits-for-operator", shownBy(t, Options{Storage: 3}, func(c *Cluster) error {
+	story := shownBy(t, Options{Storage: 3}, func(c *Cluster) error {
 		c.Storage[2].PowerOff()
 		time.Sleep(5 * time.Second)
 		c.Storage[1].Restart()
 		time.Sleep(5 * time.Second)
 		return serves(c.Storage[0], counterRow)
-	}))
+	})
+	if err := story(); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestARangeWhoseRowsAreIntactOutlastsItsSavedState(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/export/standing"
 	"github.com/quarrytide/tidemark/internal/server/api"
+	"github.com/quarrytide/tidemark/internal/server/node/carryover"
 	"github.com/quarrytide/tidemark/internal/server/node/catalog"
 	"github.com/quarrytide/tidemark/internal/server/node/clustertime"
 	"github.com/quarrytide/tidemark/internal/server/node/damage"
@@ -105,6 +106,9 @@ func (n *node) assembleMembership() {
 		Addr: n.Addr, Clock: n.Clock, Folder: n.folder, Transport: n.transport, Book: n.book, Directory: n.directory, Peers: n.peers,
 		Inquiry: n.inquiry, Damage: n.damage, Logger: n.Logger, Log: n.log.Load, Self: n.self,
 		Checkpoint: func() { wait.AtMost(drainTime, n.host().Checkpoint) },
+	})
+	n.lastWords = carryover.New(n.life, carryover.Config{
+		Zone: n.Zone, Folder: n.folder, Book: n.book, Peers: n.peers, Logger: n.Logger, Log: n.log.Load, OpenBootFile: n.OpenBootFile,
 	})
 	n.housekeeper = housekeeping.New(n.life, housekeeping.Config{
 		Folder: n.folder, Book: n.book, Ranges: &n.ranges, Directory: n.directory, Catalog: n.catalog, Peers: n.peers, Logger: n.Logger, Log: n.log.Load,

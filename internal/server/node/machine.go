@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
+	"github.com/quarrytide/tidemark/internal/system/bootfile"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 )
@@ -27,6 +28,8 @@ type Machine struct {
 	Release base.Version
 	// CacheDir holds the rendered pieces. They are sent with sendfile, so it is a real folder whatever FS is.
 	CacheDir string
+	// OpenBootFile is [bootfile.Open].
+	OpenBootFile func(name string) (bootfile.File, error)
 	// AtExit is given what the node leaves open when [Run] returns, since requests may still be using it. The end of a process frees that.
 	AtExit func(io.Closer)
 }
@@ -37,6 +40,9 @@ func (m *Machine) fillIn(dir string) {
 	m.FS = cmp.Or(m.FS, vfs.Default)
 	m.Cores = cmp.Or[governor.Machine](m.Cores, governor.ThisMachine{})
 	m.CacheDir = cmp.Or(m.CacheDir, filepath.Join(dir, "cache"))
+	if m.OpenBootFile == nil {
+		m.OpenBootFile = bootfile.Open
+	}
 	if m.AtExit == nil {
 		m.AtExit = func(io.Closer) {}
 	}

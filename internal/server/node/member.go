@@ -123,6 +123,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 	go n.housekeeper.Run(m.host, id.LoneVoter)
 	go n.housekeeper.KeepDiscards(m.host)
 	go n.peers.KeepRoster()
+	go n.lastWords.Run(m.host)
 	go m.scrubber.Run(n.life)
 	if n.damage.Damaged() {
 		go n.damage.Repair(m.host)

@@ -19,6 +19,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/folder"
 	"github.com/quarrytide/tidemark/internal/server/listener"
 	"github.com/quarrytide/tidemark/internal/server/logging"
+	"github.com/quarrytide/tidemark/internal/server/node/carryover"
 	"github.com/quarrytide/tidemark/internal/server/node/catalog"
 	"github.com/quarrytide/tidemark/internal/server/node/clustertime"
 	"github.com/quarrytide/tidemark/internal/server/node/damage"
@@ -65,9 +66,11 @@ type node struct {
 	damage      *damage.Handler
 	membership  *membership.Guard
 	housekeeper *housekeeping.Keeper
+	lastWords   *carryover.Keeper
 
 	run            uint64            // the number of this process's run
 	inheritedTrust replica.DiskTrust // from the process that this one has replaced
+	succeeded      *carryover.Word   // that process's, if it was upheld
 
 	log      atomic.Pointer[raftlog.Log]
 	member   atomic.Pointer[member] // once it has joined

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/server/node/carryover"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
+	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -50,6 +51,7 @@ func (n *node) becomeMember(ctx context.Context) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.lastWords.Begin(n.run, n.succeeded)
 	n.membership.Identify(n.run)
 	close(n.joined)
 	return n.startMember(db)
@@ -57,17 +59,27 @@ func (n *node) becomeMember(ctx context.Context) (*member, error) {
 
 // start returns once the process may act as its node, with its run begun. A new store's first run follows no other.
 func (n *node) start(ctx context.Context) error {
-	n.run = 1
+	n.run, n.inheritedTrust, n.succeeded = 1, replica.DiskTrust{}, nil // of a store that has been set aside since
 	if n.folder.Identity().Node == 0 {
 		return n.folder.Migrate()
 	}
-	floor, served, err := n.membership.AwaitStart(ctx)
+	word := n.lastWords.Find()
+	var witnesses []string
+	if word != nil {
+		witnesses = word.Addrs
+	}
+	permit, err := n.membership.AwaitStart(ctx, witnesses)
 	if err != nil {
 		n.directory.LiftRefusal()
 		return err
 	}
 	upkeep.SpendReserve(n.FS, n.Dir, n.Logger) // the disk may have filled during that wait
-	n.inheritedTrust = carryover.Take(n.Carryover, n.folder.Identity().Token, n.log.Load().Seq(), floor, served)
-	n.run, err = n.membership.BeginRun(floor, n.inheritedTrust.Vouched || n.inheritedTrust.Meta || len(n.inheritedTrust.Spans) > 0)
+	if self := n.peers.Facts(); word != nil && permit.Floor <= max(self.Seq, word.Run) && word.Upheld(self, permit.Answers) {
+		n.Logger.Info("this process succeeds the last, and keeps its replicas' confirmations", "farewell", word.Farewell)
+		n.run, n.inheritedTrust, n.succeeded = word.Successor(), word.Trust, word
+		return n.membership.Succeed(n.run)
+	}
+	n.inheritedTrust = carryover.Take(n.Carryover, n.folder.Identity().Token, n.log.Load().Seq(), permit.Floor, permit.Served)
+	n.run, err = n.membership.BeginRun(permit.Floor, n.inheritedTrust.Vouched || n.inheritedTrust.Meta || len(n.inheritedTrust.Spans) > 0)
 	return err
 }

@@ -24,7 +24,13 @@ const (
 // stop hands the node's work to others, within a bounded time.
 func (n *node) stop(m *member, handler api.Handler, server *http.Server) {
 	n.Logger.Info("stopping")
-	within(handOverTime, func(ctx context.Context) { n.withdraw(ctx, m) })
+	var witnesses carryover.Witnesses
+	within(handOverTime, func(ctx context.Context) {
+		var calling sync.WaitGroup
+		calling.Go(func() { witnesses = n.lastWords.CallWitnesses(ctx, m.host) })
+		n.withdraw(ctx, m)
+		calling.Wait()
+	})
 	// Downloads are cut off after this, and resume elsewhere.
 	within(drainTime, func(ctx context.Context) {
 		var streams sync.WaitGroup
@@ -37,6 +43,7 @@ func (n *node) stop(m *member, handler api.Handler, server *http.Server) {
 		n.housekeeper.NoteReached()
 		m.host.SaveMarks() // an observer's rows must not be later than those
 		m.host.Checkpoint()
+		n.lastWords.LeaveFarewell(m.host, witnesses)
 	})
 }
 
@@ -89,6 +96,9 @@ func (n *node) die(restart, badBlock bool) {
 	text := ""
 	if host := n.host(); badBlock && host != nil {
 		text = carryover.Make(host, n.folder.Identity().Token, n.directory.IsCurrent())
+	}
+	if restart && !badBlock {
+		n.lastWords.Erase()
 	}
 	n.Die(restart, text)
 }

@@ -119,13 +119,19 @@ type state struct {
 	expelled [2]uint8 // in the order of the rulings
 	shown    bool     // some node has saved a mark that shows the image to be old
 	private  uint8    // how many of the last committed entries the imaged node has committed since, as a survivor. None of them is a command.
+
+	// A node may stop, begin a new line of runs, and then be put back and succeed the process that stopped.
+	sealed    bool    // the image is of such a stop
+	successor uint8   // who has done all that
+	aware     nodeSet // those that have saved word of the new line, and so refuse the successor
+	briefed   bool    // the new line has had a catalog, so the meta group refuses the successor, which then hears of no expulsion
 }
 
 func (m *model) initial() (s state) {
 	for i := range s.nodes {
 		s.nodes[i].vote = nobody
 	}
-	s.imaged, s.amnesiac, s.expelled = nobody, nobody, [2]uint8{nobody, nobody}
+	s.imaged, s.amnesiac, s.successor, s.expelled = nobody, nobody, nobody, [2]uint8{nobody, nobody}
 	return s
 }
 
@@ -136,7 +142,11 @@ func (s *state) counts(i int) bool { return int(s.amnesiac) != i }
 
 // disowns reports whether an unconfirmed replica has learnt at its start that its partner in a pair was expelled.
 // It may have gone on alone, and forgotten that, so it does not count for the pair.
+// Before its first catalog it counts for no pair.
 func (m *model) disowns(s *state, i int, c *config) bool {
+	if (s.sealed || int(s.successor) == i) && !s.briefed && quorum.HasPair(c.Descriptor) && m.flaw != pairsNeedNoCatalog {
+		return true
+	}
 	for j := range m.nodes {
 		if s.shunned.has(j) && (quorum.Pair{Survivor: base.NodeID(i), Expelled: base.NodeID(j)}).Votes(c.Descriptor) {
 			return true
@@ -150,7 +160,7 @@ func (m *model) disowns(s *state, i int, c *config) bool {
 func (m *model) reached(s *state, i int, index uint8) bool {
 	c, states := m.configOf(&s.nodes[i]), m.statesAt(s, &s.nodes[i], index)
 	for _, j := range s.expelled {
-		if j == nobody || int(j) == i && m.flaw != expelledSurvivor {
+		if j == nobody || int(s.successor) == i && s.briefed || int(j) == i && m.flaw != expelledSurvivor {
 			break
 		}
 		for survivor := range m.nodes {
@@ -204,7 +214,7 @@ func (m *model) steps(s *state) {
 			m.leadership(s, i)
 		case follower:
 		}
-		if g := &s.ghost; g.role == leader && n.term <= g.term && n.shares(&g.disk) < g.length {
+		if g := &s.ghost; g.role == leader && int(s.successor) != i && n.term <= g.term && n.shares(&g.disk) < g.length {
 			m.try(s, step{"gets a late append from the ended process", i, i}, func(s *state) {
 				s.nodes[i].follow(g.term)
 				s.nodes[i].take(&g.disk, g.length)
@@ -238,11 +248,38 @@ func (m *model) copies(s *state, i int) {
 	}
 }
 
+// successions has the steps of a node whose successor lacks what another line has done. One that lacks nothing has only been paused.
+func (m *model) successions(s *state, i int) {
+	if m.succeeding.has(i) && s.imaged == nobody && s.amnesiac == nobody && s.successor == nobody {
+		m.try(s, step{"stops, is imaged, and begins a new line", i, i}, func(s *state) {
+			s.image = s.nodes[i].disk
+			m.rollBack(s, i)
+			s.imaged, s.image, s.sealed, s.aware = uint8(i), s.nodes[i].disk, true, 1<<i
+		})
+	}
+	if s.sealed && s.nodes[i].role == leader {
+		m.try(s, step{"hears of the new line", i, i}, func(s *state) { s.aware |= 1 << i })
+	}
+	if s.sealed && int(s.imaged) == i {
+		m.try(s, step{"has its first catalog", i, i}, func(s *state) { s.briefed = true })
+		m.try(s, step{"goes back to the image, and succeeds the process that stopped", i, i}, func(s *state) {
+			m.rollBack(s, i)
+			s.amnesiac, s.sealed, s.successor, s.aware = nobody, false, uint8(i), s.aware&^(1<<i)
+		})
+	}
+}
+
+// parted reports whether one of two nodes refuses the other's run.
+func (m *model) parted(s *state, i, j int) bool {
+	return (int(s.successor) == i && s.aware.has(j) || int(s.successor) == j && s.aware.has(i)) && m.flaw != successorOutranks
+}
+
 func (m *model) faults(s *state, i int) {
+	m.successions(s, i)
 	if m.victims.has(i) && s.imaged == nobody && s.rollbacks < m.rollbacks {
 		m.try(s, step{"is imaged", i, i}, func(s *state) { s.imaged, s.image = uint8(i), s.nodes[i].disk })
 	}
-	if int(s.imaged) == i && s.amnesiac == nobody {
+	if int(s.imaged) == i && s.amnesiac == nobody && !s.sealed {
 		m.try(s, step{"goes back to the image", i, i}, func(s *state) { m.rollBack(s, i) })
 		if !s.shown && s.expelled[0] != nobody {
 			m.try(s, step{"goes back to the image, and is cleared", i, i}, func(s *state) { m.rollBackUnseen(s, i) })
@@ -335,7 +372,7 @@ func (m *model) candidacy(s *state, i int) {
 		})
 	}
 	for j := range m.nodes {
-		if j == i || !m.configOf(n).voters.has(j) || s.nodes[j].term > n.term {
+		if j == i || !m.configOf(n).voters.has(j) || s.nodes[j].term > n.term || m.parted(s, i, j) {
 			continue
 		}
 		m.try(s, step{"asks for the vote of", i, j}, func(s *state) {
@@ -357,7 +394,7 @@ func (m *model) leadership(s *state, i int) {
 		m.try(s, step{"proposes", i, i}, func(s *state) { m.propose(s, i, e) })
 	}
 	for j := range m.nodes {
-		if j == i || s.nodes[j].term > n.term {
+		if j == i || s.nodes[j].term > n.term || m.parted(s, i, j) {
 			continue
 		}
 		for upTo := s.nodes[j].shares(&n.disk); upTo <= n.length; upTo++ {
@@ -365,6 +402,9 @@ func (m *model) leadership(s *state, i int) {
 				s.nodes[j].follow(n.term)
 				if s.nodes[j].shares(&n.disk) < upTo {
 					m.witness(s, i)
+					if s.aware.has(i) {
+						s.aware |= 1 << j
+					}
 				}
 				s.nodes[j].take(&n.disk, upTo)
 				if n.at(upTo).term == n.term { // older entries are never committed by counting
@@ -405,7 +445,7 @@ func (m *model) proposals(s *state, n *node) (entries []entry) {
 
 func (m *model) propose(s *state, i int, e entry) {
 	n := &s.nodes[i]
-	e.term, e.fresh = n.term, s.amnesiac != nobody
+	e.term, e.fresh = n.term, s.amnesiac != nobody && (!s.sealed || s.aware.has(i))
 	n.log[n.length] = e
 	n.length++
 	m.hear(s, i, i, n.length)
@@ -501,7 +541,7 @@ func (m *model) heartbeats(s *state, i int) {
 	n, states := &s.nodes[i], 0
 	outdated := n.commit > 0 && s.committed.last().term > n.term
 	for j := range m.nodes {
-		if other := &s.nodes[j]; other.term <= n.term {
+		if other := &s.nodes[j]; other.term <= n.term && !m.parted(s, i, j) {
 			if commit := min(n.held[j], n.commit); other.at(commit).term == n.term || m.flaw == heartbeatsAreBelieved {
 				m.require(other.shares(&n.disk) >= commit, wrongCommit)
 			}

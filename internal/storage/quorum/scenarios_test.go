@@ -16,6 +16,7 @@ func TestTheRuleIsSafe(t *testing.T) {
 		"a pair":                 {path: "ab", candidates: all, victims: all, terms: 3, entries: 3, writes: 1, rollbacks: 2},
 		"three":                  {path: "abc", candidates: all, victims: a, terms: 3, entries: 2, writes: 1, rollbacks: 1},
 		"five":                   {path: "abcde", candidates: b | c, victims: a, terms: 2, entries: 2, writes: 1, rollbacks: 1},
+		"a successor":            {path: "abc", candidates: all, succeeding: a, terms: 2, entries: 3, writes: 1, rollbacks: 2},
 		"a split":                {path: "abc", candidates: ab, victims: a, terms: 2, entries: 3, splits: 1, rollbacks: 1},
 		"a demotion":             {path: "abc ac", candidates: ac, victims: a, terms: 2, entries: 4, writes: 1, rollbacks: 1},
 		"a promotion":            {path: "ab abc", candidates: all, victims: a, terms: 2, entries: 4, writes: 1, rollbacks: 1},
@@ -32,6 +33,10 @@ func TestTheRuleIsSafeWithinLargerBounds(t *testing.T) {
 		"three, twice":                  {path: "abc", candidates: all, victims: ab, terms: 3, entries: 2, writes: 1, rollbacks: 2},
 		"four":                          {path: "abcd", candidates: abc, victims: a, terms: 2, entries: 3, writes: 1, rollbacks: 1},
 		"five":                          {path: "abcde", candidates: abc, victims: a, terms: 2, entries: 2, writes: 1, rollbacks: 1},
+		"a successor among three":       {path: "abc", candidates: all, succeeding: a, terms: 3, entries: 3, writes: 1, rollbacks: 2},
+		"a successor among five":        {path: "abcde", candidates: ab, succeeding: a, terms: 2, entries: 2, writes: 1, rollbacks: 2},
+		"a successor and a demotion":    {path: "abc ab", candidates: all, succeeding: a, terms: 2, entries: 4, writes: 1, rollbacks: 2},
+		"a successor that survives":     {path: "ab ac", candidates: all, succeeding: a, expellable: b, terms: 2, entries: 4, writes: 1, rollbacks: 2},
 		"a demotion and a promotion":    {path: "abc ab abc", candidates: all, victims: all, terms: 2, entries: 6, rollbacks: 1},
 		"rival demotions":               {path: "abc ab, abc ac", candidates: all, victims: all, terms: 2, entries: 4, writes: 1, rollbacks: 1},
 		"a swap":                        {path: "abc abd", candidates: all, victims: ac, terms: 2, entries: 4, rollbacks: 1},
@@ -81,6 +86,8 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 		"a restarted survivor forgets the expulsion": {expulsionForgotten, survivor},
 		"a survivor is cleared by nodes that forget": {marksAreNotSaved, survivor},
 		"a longer log votes for a survivor":          {survivorGetsAnyVote, promotion},
+		"a successor outranks a later line":          {successorOutranks, bounds{path: "abc", candidates: all, succeeding: a, terms: 2, entries: 3, writes: 1, rollbacks: 2}},
+		"a new line counts in a pair unannounced":    {pairsNeedNoCatalog, bounds{path: "ab ac", candidates: all, succeeding: a, expellable: b, terms: 2, entries: 3, writes: 1, rollbacks: 2}},
 		"a survivor copies an outdated log":          {survivorCopiesAnyLog, promotion},
 	} {
 		t.Run(name, func(t *testing.T) {

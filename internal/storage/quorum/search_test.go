@@ -15,6 +15,7 @@ type bounds struct {
 	// path is the voters that the group goes through, such as "abc ab". A fork is written as a second path from the same start, after a comma.
 	path                            string
 	candidates, victims, expellable nodeSet
+	succeeding                      nodeSet // each succession takes two rollbacks
 	terms, entries, rollbacks       uint8
 	writes, splits                  int // in one log, besides each term's first entry
 }
@@ -47,6 +48,8 @@ const (
 	marksAreNotSaved
 	survivorGetsAnyVote
 	survivorCopiesAnyLog
+	successorOutranks
+	pairsNeedNoCatalog
 )
 
 // breach is an invariant that does not hold.

@@ -64,6 +64,7 @@ type Log struct {
 	marks marks
 	seq   atomic.Uint64
 	run   uint64 // as given to BeginRun
+	track func(seq uint64) error
 
 	cachedBytes atomic.Int64 // in all groups
 	cacheLimit  int64
@@ -139,6 +140,16 @@ func (l *Log) storedGroups() []base.RangeID {
 // Seq counts the synced Appends that had writes. It shows only what is durable, so on an honest
 // disk it never goes back: a peer that remembers a higher one proves that data was lost.
 func (l *Log) Seq() uint64 { return l.seq.Load() }
+
+// Track gives a function the Seq, and from then on each new one before [Log.Seq] shows it. If the function fails then, so does the log.
+// Track takes turns with Append.
+func (l *Log) Track(note func(seq uint64) error) error {
+	if err := note(l.Seq()); err != nil {
+		return err
+	}
+	l.track = note
+	return nil
+}
 
 // Migrate moves on to a segment of the present version, after which earlier releases refuse the log. It takes turns with Append.
 func (l *Log) Migrate() error {
@@ -250,6 +261,11 @@ func (l *Log) commit(sync bool, fresh [][]raftpb.Entry) error {
 	}
 	if err := l.record.decode(l.encoder.buf[recordHeaderSize:], at); err != nil {
 		panic(fmt.Sprintf("raft log cannot decode its own record: %v", err))
+	}
+	if l.track != nil && l.record.seq != l.Seq() {
+		if err := l.track(l.record.seq); err != nil {
+			return l.files.fail(err)
+		}
 	}
 	l.apply(&l.record, fresh)
 	return nil

@@ -1,5 +1,7 @@
-// Package carryover passes what a process has learnt about its disk to the process that replaces it, so that a restart for a bad block
-// leaves its replicas confirmed. The text goes in the environment, and must never be written to a disk.
+// Package carryover passes what a process has learnt about its disk to the next, so that a restart leaves its replicas confirmed.
+//
+// A [Keeper] leaves a word in the machine's memory, or on the disk at an orderly stop, and package identity says when that holds.
+// A process that replaces itself for a bad block needs no witness. Its text goes in the environment, and must never be written to a disk.
 package carryover
 
 import (

@@ -25,11 +25,18 @@ const (
 	mostCallsOwed = 5
 )
 
-// AwaitStart asks the peers until [identity.Start] lets the node run, and returns the number that the run must exceed, and whether a peer serves.
-func (g *Guard) AwaitStart(ctx context.Context) (floor uint64, served bool, _ error) {
+// Permit is what a process has heard by the time that it may run.
+type Permit struct {
+	Floor   uint64           // the number that a new line of runs must exceed
+	Served  bool             // a peer serves
+	Answers identity.Answers // of the last round
+}
+
+// AwaitStart asks the peers, and some more addresses, until [identity.Start] lets the node run.
+func (g *Guard) AwaitStart(ctx context.Context, leads []string) (Permit, error) {
 	began := time.Now()
 	explained := began
-	var leads []string
+	var floor uint64
 	var moves uint32
 	copied := g.cfg.Folder.IsCopy()
 	g.lastAtStart = g.cfg.Folder.Identity().Roster().With(nil).Last
@@ -53,21 +60,21 @@ func (g *Guard) AwaitStart(ctx context.Context) (floor uint64, served bool, _ er
 		moves = max(moves, v.Moves)
 		floor, leads = max(floor, v.Floor), slices.AppendSeq(v.Leads, maps.Keys(answers))
 		if err := g.cfg.Damage.AskAboutDismissal(ctx, v, answers); err != nil {
-			return 0, false, err
+			return Permit{}, err
 		}
 		switch v.Action {
 		case identity.Run:
 			g.cfg.Inquiry.Hear(answers)
-			return floor, v.Served, g.settleIn(max(moves, self.Moves))
+			return Permit{floor, v.Served, answers}, g.settleIn(max(moves, self.Moves))
 		case identity.Exit, identity.Restart:
-			return 0, false, errors.New(v.Why)
+			return Permit{}, errors.New(v.Why)
 		case identity.Rebuild:
-			return 0, false, fmt.Errorf("%w: %s", folder.ErrDamaged, v.Why)
+			return Permit{}, fmt.Errorf("%w: %s", folder.ErrDamaged, v.Why)
 		case identity.Move:
 			copied = false // it has parted from its original
 			g.cfg.Logger.Info("the cluster has moved", "reason", v.Why, "lineage", v.Lineage.Name)
 			if err := g.cfg.Folder.Update(func(id *folder.Identity) { id.MoveTo(g.cfg.Addr, v.Lineage, *v.Roster) }); err != nil {
-				return 0, false, err
+				return Permit{}, err
 			}
 			continue
 		case identity.Wait:
@@ -78,7 +85,7 @@ func (g *Guard) AwaitStart(ctx context.Context) (floor uint64, served bool, _ er
 			g.cfg.Directory.Refuse(v.Why)
 		}
 		if err := wait.For(ctx, peers.RetryPause); err != nil {
-			return 0, false, err
+			return Permit{}, err
 		}
 	}
 }
@@ -122,7 +129,7 @@ func (g *Guard) BeginRun(floor uint64, continues bool) (number uint64, _ error) 
 		return 0, err
 	}
 	before := log.Seq()
-	number = runNumber(max(before, floor, id.Reached, log.Gaps().End()), g.cfg.Clock.Wall(), continues)
+	number = runNumber(max(before, floor, id.Reached, log.Gaps().End(), log.NotedRun(id.Node)), g.cfg.Clock.Wall(), continues)
 	log.ReleaseGaps(id.MadeUp)
 	log.NoteRun(id.Node, number) // as the meta leader, it passes its own marks on
 	err := errors.Join(log.Migrate(), log.BeginRun(number))
@@ -135,10 +142,22 @@ func (g *Guard) BeginRun(floor uint64, continues bool) (number uint64, _ error) 
 	return number, nil
 }
 
+// Succeed begins a run that goes on from the last one, and so skips no Seq.
+func (g *Guard) Succeed(run uint64) error {
+	if err := g.cfg.Folder.Migrate(); err != nil {
+		return err
+	}
+	g.cfg.Log().NoteRun(g.cfg.Folder.Identity().Node, run)
+	if err := g.cfg.Log().Migrate(); err != nil {
+		g.cfg.Logger.Warn("could not record this start", "error", err)
+	}
+	return nil
+}
+
 // runNumber returns one above a floor. A run that continues another takes the lowest, so that it outranks no clone which has taken that one's place unseen.
 func runNumber(floor uint64, now time.Time, continues bool) uint64 {
 	if continues {
 		return floor + 1
 	}
-	return max(floor+1+rand.Uint64N(runSpread), uint64(max(now.UnixMicro(), 0)))
+	return identity.BeginLine(max(floor+1+rand.Uint64N(runSpread), uint64(max(now.UnixMicro(), 0))))
 }

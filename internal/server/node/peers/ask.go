@@ -35,7 +35,7 @@ func (s *Service) AskEveryWay(ctx context.Context, addrs []string) identity.Answ
 
 func (s *Service) question() *question {
 	id := s.cfg.Folder.Identity()
-	return &question{Cluster: id.Cluster, Node: id.Node, Process: s.cfg.Transport.Process(), Addr: s.cfg.Addr, Moving: id.Home() != s.cfg.Addr, CallBack: !s.reached.Load()}
+	return &question{Cluster: id.Cluster, Node: id.Node, Process: s.cfg.Transport.Process(), Addr: s.cfg.Addr, Moving: id.Home() != s.cfg.Addr, CallBack: !s.reached.Load(), Claim: s.claim.Load()}
 }
 
 // ask also takes in the waivers of those that answer.

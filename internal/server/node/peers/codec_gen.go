@@ -154,8 +154,8 @@ func (z *news) Msgsize() (s int) {
 func (z *question) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.News == nil {
 		zb0001Len--
@@ -168,6 +168,10 @@ func (z *question) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Farewell == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Claim == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -230,6 +234,11 @@ func (z *question) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Farewell"
 			o = append(o, 0xa8, 0x46, 0x61, 0x72, 0x65, 0x77, 0x65, 0x6c, 0x6c)
 			o = msgp.AppendBool(o, z.Farewell)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Claim"
+			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
+			o = msgp.AppendUint64(o, z.Claim)
 		}
 	}
 	return
@@ -359,6 +368,12 @@ func (z *question) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Farewell")
 				return
 			}
+		case "Claim":
+			z.Claim, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claim")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -379,6 +394,6 @@ func (z *question) Msgsize() (s int) {
 	} else {
 		s += 1 + 8 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.News.Token) + 8 + z.News.Waivers.Msgsize()
 	}
-	s += 9 + msgp.BoolSize + 9 + msgp.BoolSize
+	s += 9 + msgp.BoolSize + 9 + msgp.BoolSize + 6 + msgp.Uint64Size
 	return
 }

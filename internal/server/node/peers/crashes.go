@@ -53,3 +53,12 @@ func (s *Service) Crashed(ctx context.Context, members []meta.Node) []base.NodeI
 	knocking.Wait()
 	return slices.DeleteFunc(crashed, func(node base.NodeID) bool { return node == 0 })
 }
+
+// Claim has the questions from now on ask for the number of a successor's run, unless that is zero.
+func (s *Service) Claim(run uint64) { s.claim.Store(run) }
+
+func (s *Service) grant(q question) bool {
+	s.granting.Lock()
+	defer s.granting.Unlock()
+	return s.grants.Grant(q.Node, q.Claim, q.Process)
+}

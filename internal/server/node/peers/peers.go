@@ -66,12 +66,16 @@ type Service struct {
 
 	farewells sync.Map // the last process of each node that has said so
 
+	claim    atomic.Uint64 // see [Service.Claim]
+	granting sync.Mutex
+	grants   identity.Grants
+
 	shown, excused atomic.Uint64 // as in the folder's identity, if that could not be saved
 }
 
 // New returns a service whose work in the background ends with ctx.
 func New(ctx context.Context, cfg Config) *Service {
 	return &Service{
-		cfg: cfg, life: ctx, callers: callers{called: make(chan struct{}, 1)}, unsaved: make(chan struct{}, 1),
+		cfg: cfg, life: ctx, callers: callers{called: make(chan struct{}, 1)}, unsaved: make(chan struct{}, 1), grants: identity.Grants{},
 	}
 }

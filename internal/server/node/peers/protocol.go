@@ -22,6 +22,8 @@ type question struct {
 	Greeting bool `msg:",omitempty" since:"5"`
 	// Farewell asks nothing, and says that the process is stopping in order.
 	Farewell bool `msg:",omitempty" since:"5"`
+	// Claim asks for the number of a successor's run.
+	Claim uint64 `msg:",omitempty" since:"6"`
 }
 
 // news is the asker's waivers, with what shows that it is a member.

@@ -103,6 +103,7 @@ func (s *Service) ServeReport(body []byte, reply func([]byte, error)) {
 		r.Seen, r.SeenByRun, r.Twin = marks.Highest().Seq, marks.Seqs(), s.cfg.Transport.Twin(asker.Node, asker.Process)
 		if asker.Cluster == r.Cluster && asker.Node != 0 {
 			s.movers.note(asker)
+			r.Grants = s.grant(asker)
 		}
 		r.Misled = s.misled.Load() == asker.Process
 		r.Run = s.cfg.Transport.Run(asker.Node)

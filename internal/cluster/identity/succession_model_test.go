@@ -1,0 +1,219 @@
+package identity
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// In this model, node 1 starts, writes, crashes and stops in order, and its machine reboots. Its disk can be imaged and put back at any time.
+// Any of its peers may answer a start, hear of a run, or restart. None ever sees a Seq, which could only refuse more successors.
+// A successor must have every write of its line, and no other line may be numbered between it and its predecessor.
+// Package quorum's model shows that this is enough.
+
+const mostPeers = 3
+
+// word is a [LastWord] that can be compared. Its witnesses are a set of peers, of which those in gone have restarted since.
+type word struct {
+	line, run, seq  uint64
+	witnesses, gone uint8
+}
+
+type nodeDisk struct {
+	line, seq uint64
+	writes    uint8 // a bit for each that it has
+	farewell  word
+}
+
+type successionWorld struct {
+	disk, image    nodeDisk
+	marker         word
+	run            uint64 // zero while no process runs
+	starts, writes uint8
+	lineOf         [1]uint64 // of each write
+	lines          [5]uint64 // by the start that began each
+	known          [mostPeers]uint64
+	granted        [mostPeers]grant
+}
+
+type successionFlaw int
+
+const (
+	soundSuccession successionFlaw = iota
+	farewellIsGrantedTwice
+	halfGrantAFarewell
+	restartedPeerGrants
+	markerStaysBesideFarewell
+	markerLagsTheLog
+	markerIsOnTheDisk
+	linesAreNotAligned
+)
+
+type successionSearch struct {
+	peers, starts         int
+	flaw                  successionFlaw
+	fault                 string
+	byMarker, byFarewells bool
+}
+
+func (m *successionSearch) next(w successionWorld) (all []successionWorld) {
+	step := func(change func(*successionWorld)) {
+		next := w
+		change(&next)
+		all = append(all, next)
+	}
+	step(func(w *successionWorld) { w.image = w.disk })
+	step(func(w *successionWorld) { w.run, w.disk = 0, w.image })
+	step(func(w *successionWorld) { w.run = 0 })
+	step(func(w *successionWorld) { w.run, w.marker = 0, word{} })
+	for i := range m.peers {
+		step(func(w *successionWorld) { w.known[i] = max(w.known[i], w.run) })
+		step(func(w *successionWorld) { m.restartPeer(w, i) })
+	}
+	if w.run != 0 && int(w.writes) < len(w.lineOf) {
+		step(m.write)
+	}
+	for some := range uint8(1) << m.peers {
+		if w.run != 0 {
+			step(func(w *successionWorld) { m.stop(w, some) })
+		} else if int(w.starts) < m.starts {
+			step(func(w *successionWorld) { m.start(w, some) })
+		}
+	}
+	return all
+}
+
+func (m *successionSearch) restartPeer(w *successionWorld, i int) {
+	w.known[i], w.granted[i] = 0, grant{}
+	for _, left := range []*word{&w.marker, &w.disk.farewell, &w.image.farewell} {
+		if m.flaw != restartedPeerGrants {
+			left.gone |= left.witnesses & (1 << i)
+		}
+	}
+}
+
+func (m *successionSearch) write(w *successionWorld) {
+	w.disk.seq++
+	w.disk.writes |= 1 << w.writes
+	w.lineOf[w.writes] = w.disk.line
+	w.writes++
+	if m.flaw != markerLagsTheLog {
+		w.marker.seq = w.disk.seq
+	}
+}
+
+func (m *successionSearch) stop(w *successionWorld, witnesses uint8) {
+	w.disk.farewell = word{line: w.disk.line, run: w.run, seq: w.disk.seq, witnesses: witnesses}
+	w.run = 0
+	if m.flaw != markerStaysBesideFarewell {
+		w.marker = word{}
+	}
+}
+
+func (m *successionSearch) start(w *successionWorld, answering uint8) {
+	w.starts++
+	self := selfOf(starting(1, rosterOf(1, 2, 3, 4, 5)))
+	self.Seq = w.disk.seq
+	left, isFarewell := w.marker, w.marker.run == 0
+	if isFarewell {
+		left = w.disk.farewell
+	}
+	last := LastWord{Token: self.Token, Line: left.line, Run: left.run, Seq: left.seq, Farewell: isFarewell}
+	fits, answers, floor := left.run != 0 && last.Fits(self, w.disk.line), Answers{}, w.disk.seq
+	for i := range m.peers {
+		p := serving(base.NodeID(i+2), self.Roster)
+		if left.witnesses&(1<<i) != 0 {
+			last.Witnesses = append(last.Witnesses, p.Process)
+		}
+		if answering&(1<<i) == 0 {
+			continue
+		}
+		if fits && isFarewell {
+			grants := Grants{1: w.granted[i]}
+			p.Grants = grants.Grant(1, last.Successor(), uint64(w.starts)) || m.flaw == farewellIsGrantedTwice
+			w.granted[i] = grants[1]
+		}
+		p.Process += 100 * uint64(left.gone>>i&1)
+		p.Run.Number, floor = w.known[i], max(floor, w.known[i])
+		answers[p.Addr] = p
+	}
+	if m.flaw == halfGrantAFarewell && answering&1 == 0 {
+		slices.Reverse(last.Witnesses)
+	}
+	if fits && last.Upheld(self, answers) {
+		m.succeed(w, last)
+	} else {
+		m.beginLine(w, floor)
+	}
+	w.disk.farewell, w.marker = word{}, word{line: w.disk.line, run: w.run, seq: w.disk.seq, witnesses: 1<<m.peers - 1}
+	if m.flaw == markerIsOnTheDisk {
+		w.disk.farewell = w.marker
+	}
+}
+
+func (m *successionSearch) succeed(w *successionWorld, last LastWord) {
+	w.run = last.Successor()
+	m.byMarker, m.byFarewells = m.byMarker || !last.Farewell, m.byFarewells || last.Farewell
+	for k := range w.writes {
+		if w.lineOf[k] == w.disk.line && w.disk.writes&(1<<k) == 0 {
+			m.fault = "a successor lacks a write of its line"
+		}
+	}
+	if slices.Contains(w.lines[:], w.run) {
+		m.fault = "a successor has the number of a later line"
+	}
+}
+
+// beginLine has a clock that is far behind. Two lines still differ, by the random part of their numbers.
+func (m *successionSearch) beginLine(w *successionWorld, floor uint64) {
+	for w.run = floor; slices.Contains(w.lines[:], w.run) || w.run == floor; {
+		w.run++
+		if m.flaw != linesAreNotAligned {
+			w.run = BeginLine(w.run)
+		}
+	}
+	w.lines[w.starts], w.disk.line, w.disk.seq = w.run, w.run, w.run
+}
+
+func searchSuccessions(peers, starts int, flaw successionFlaw) (m successionSearch, states int) {
+	m = successionSearch{peers: peers, starts: starts, flaw: flaw}
+	seen := map[successionWorld]bool{}
+	for queue := []successionWorld{{}}; len(queue) > 0 && m.fault == ""; queue = queue[1:] {
+		for _, next := range m.next(queue[0]) {
+			if !seen[next] {
+				seen[next], queue = true, append(queue, next)
+			}
+		}
+	}
+	return m, len(seen)
+}
+
+func TestASuccessorHasEveryWriteOfItsLine(t *testing.T) {
+	bounds := [][2]int{{2, 2}}
+	if longSearches {
+		bounds = append(bounds, [2]int{2, 3}, [2]int{3, 3})
+	}
+	for _, b := range bounds {
+		m, states := searchSuccessions(b[0], b[1], soundSuccession)
+		must.Equal(t, "the fault, and whether both kinds of word were taken", []any{m.fault, m.byMarker, m.byFarewells}, []any{"", true, true})
+		t.Log(b[0], "peers,", b[1], "starts:", states, "states")
+	}
+}
+
+func TestEachPartOfASuccessionIsNeeded(t *testing.T) {
+	for name, flaw := range map[string]successionFlaw{
+		"a peer grants a farewell twice":          farewellIsGrantedTwice,
+		"either half of the peers may grant one":  halfGrantAFarewell,
+		"a peer that has restarted grants one":    restartedPeerGrants,
+		"the marker stays beside a farewell":      markerStaysBesideFarewell,
+		"the marker lags the log":                 markerLagsTheLog,
+		"a running process's word is on its disk": markerIsOnTheDisk,
+		"a line may begin at any number":          linesAreNotAligned,
+	} {
+		m, _ := searchSuccessions(2, 3, flaw)
+		must.Equal(t, fmt.Sprint("whether there is a fault if ", name), m.fault != "", true)
+	}
+}

@@ -1,0 +1,73 @@
+package doublefaults
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/whole"
+)
+
+// In each story, b is saved, takes writes with a while the third node hears nothing, and is put back once a is dead.
+// To the third node, that looks like one of the sequences.
+func TestNoOldDiskPassesForARestart(t *testing.T) {
+	needLongStories(t)
+	for name, story := range map[string]func(s *stage, third *whole.Machine) (putBack func()){
+		"a folder is restored on the same boot": func(s *stage, third *whole.Machine) func() {
+			s.Isolate(third)
+			image := s.b.Image()
+			return func() { s.b.PutFolderBack(image) }
+		},
+		"a disk is restored to a crash, after which the process restarted": func(s *stage, third *whole.Machine) func() {
+			s.Isolate(third)
+			s.b.Kill()
+			image := s.b.Image()
+			s.b.Start()
+			return func() { s.b.PutFolderBack(image) }
+		},
+		"a disk is restored to a farewell that was used": func(s *stage, third *whole.Machine) func() {
+			s.Export[0].PowerOff() // which leaves two witnesses, of which a is the first
+			s.b.Stop()
+			image := s.b.Image()
+			s.Isolate(third)
+			s.b.Start()
+			return func() { s.b.PutBack(image) }
+		},
+		"a machine is restored with its memory, and the third node has restarted": func(s *stage, third *whole.Machine) func() {
+			third.Kill()
+			saved := s.b.Hibernate()
+			s.b.Start()
+			return func() { s.b.Wake(saved); third.Start() }
+		},
+		"a machine is restored with its memory, and the third node saw it restart": func(s *stage, third *whole.Machine) func() {
+			saved := s.b.Hibernate()
+			s.b.Start()
+			time.Sleep(time.Second)
+			s.Isolate(third)
+			return func() { s.b.Wake(saved) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, whole.Options{Seed: *firstSeed, Storage: 3, Export: 1}, func(s *stage) {
+				third := whole.Without(s.Storage, s.a, s.b)[0]
+				if s.ID(third) < s.ID(s.a) {
+					s.a, third = third, s.a
+				}
+				putBack := story(s, third)
+				s.mustCount(s.a, s.b)
+				each(append(s.Export, s.a), (*whole.Machine).PowerOff)
+				before := s.Logged(succession)
+				putBack()
+				s.Heal()
+				s.b.Start()
+				time.Sleep(15 * time.Second)
+				s.mustNotForget(s.b, third)
+				if s.Logged(succession) != before || s.counts(5*time.Second, s.b, third) {
+					s.Fatalf("the old disk was taken for the latest")
+				}
+				s.Mend()
+				s.AwaitWhole()
+				s.mustNotForget(s.Storage...)
+			})
+		})
+	}
+}
