@@ -190,6 +190,7 @@ Some entries keep words that the code and the manual no longer use.
 | [two-old-disks](two-old-disks.md) | A range waits if two of its disks are seen to have gone back | |
 | [discards](discards.md) | A copy of every log entry that a node discards without knowing it to be committed | |
 | [succession](succession.md) | Keeping confirmations through a crash or a reboot, by a marker or a farewell | |
+| [early-answer](early-answer.md) | Answering a write before the leader's own disk has it | |
 | [late-witnesses](late-witnesses.md) | Heeding any node that saw more, however late it comes | |
 | [forced-losses](forced-losses.md) | Which known losses no rule can end, and which only seemed so | |
 | [mending-from-several-copies](mending-from-several-copies.md) | Mending a range whose replicas all have bad blocks | |

@@ -91,6 +91,8 @@ type node struct {
 	disk
 	role   role
 	commit uint8 // a leader's
+	// unsynced is how many of a leader's last entries it has sent, and has yet to sync.
+	unsynced uint8
 	// held is how far each replica has acknowledged a leader's log, or 1 if it has voted for a candidate. trusted is the same while it was confirmed.
 	held, trusted [maxNodes]uint8
 	reads         nodeSet // those that have confirmed a read, which a deposed leader began after its successor had committed
@@ -197,7 +199,7 @@ func (m *model) steps(s *state) {
 	for i := range m.nodes {
 		m.faults(s, i)
 		n := &s.nodes[i]
-		if change := n.lastChange(); n.role != candidate && change > n.applied && n.shares(&s.committed) >= change {
+		if change := n.lastChange(); n.role != candidate && change > n.applied && min(n.shares(&s.committed), n.length-n.unsynced) >= change {
 			m.try(s, step{"applies a change", i, i}, func(s *state) {
 				s.shown = s.shown || int(s.imaged) != i && change > max(s.committed.length-s.private, s.image.shares(&s.committed)) && m.flaw != marksAreNotSaved
 				m.apply(s, i, change)
@@ -277,7 +279,7 @@ func (m *model) parted(s *state, i, j int) bool {
 func (m *model) faults(s *state, i int) {
 	m.successions(s, i)
 	if m.victims.has(i) && s.imaged == nobody && s.rollbacks < m.rollbacks {
-		m.try(s, step{"is imaged", i, i}, func(s *state) { s.imaged, s.image = uint8(i), s.nodes[i].disk })
+		m.try(s, step{"is imaged", i, i}, func(s *state) { s.imaged, s.image = uint8(i), s.nodes[i].synced() })
 	}
 	if int(s.imaged) == i && s.amnesiac == nobody && !s.sealed {
 		m.try(s, step{"goes back to the image", i, i}, func(s *state) { m.rollBack(s, i) })
@@ -390,6 +392,9 @@ func (m *model) candidacy(s *state, i int) {
 
 func (m *model) leadership(s *state, i int) {
 	n := &s.nodes[i]
+	if n.unsynced > 0 {
+		m.lateSyncs(s, i)
+	}
 	for _, e := range m.proposals(s, n) {
 		m.try(s, step{"proposes", i, i}, func(s *state) { m.propose(s, i, e) })
 	}
@@ -448,7 +453,30 @@ func (m *model) propose(s *state, i int, e entry) {
 	e.term, e.fresh = n.term, s.amnesiac != nobody && (!s.sealed || s.aware.has(i))
 	n.log[n.length] = e
 	n.length++
-	m.hear(s, i, i, n.length)
+	if m.slowDisks.has(i) {
+		n.unsynced++
+	}
+	if !m.slowDisks.has(i) || m.flaw == leaderCountsUnsynced {
+		m.hear(s, i, i, n.length)
+	}
+}
+
+// lateSyncs lets a leader sync an entry after its followers, or crash first. Its successor is as confirmed as it was.
+func (m *model) lateSyncs(s *state, i int) {
+	m.try(s, step{"syncs an entry", i, i}, func(s *state) {
+		n := &s.nodes[i]
+		n.unsynced--
+		m.hear(s, i, i, n.length-n.unsynced)
+	})
+	m.try(s, step{"crashes, and is succeeded", i, i}, func(s *state) { s.nodes[i] = node{disk: s.nodes[i].synced()} })
+}
+
+// synced returns the disk without the entries that are only in memory.
+func (n *node) synced() disk {
+	d := n.disk
+	d.length -= n.unsynced
+	clear(d.log[d.length:])
+	return d
 }
 
 // settle makes whatever commits and confirmations a step has allowed, and checks the invariants.
@@ -489,7 +517,7 @@ func (m *model) confirm(s *state) {
 	i := int(s.amnesiac)
 	n, upTo := &s.nodes[i], s.committed.length
 	if m.flaw != confirmedWhileBehind {
-		upTo = n.shares(&s.committed)
+		upTo = min(n.shares(&s.committed), n.length-n.unsynced)
 	}
 	confirmed, keepsSplitKeys := m.flaw == confirmedByHeartbeats && m.followsQuorum(s, i), true
 	for _, e := range s.committed.log[:upTo] {

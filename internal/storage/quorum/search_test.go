@@ -16,6 +16,7 @@ type bounds struct {
 	path                            string
 	candidates, victims, expellable nodeSet
 	succeeding                      nodeSet // each succession takes two rollbacks
+	slowDisks                       nodeSet // as leaders, they sync after they have sent
 	terms, entries, rollbacks       uint8
 	writes, splits                  int // in one log, besides each term's first entry
 }
@@ -49,6 +50,7 @@ const (
 	survivorGetsAnyVote
 	survivorCopiesAnyLog
 	successorOutranks
+	leaderCountsUnsynced
 	pairsNeedNoCatalog
 )
 

@@ -249,6 +249,8 @@ func (g *Group) append(entries []indexed, fresh []raftpb.Entry) {
 	g.cache = append(g.cache, fresh...)
 	if g.log.cachedBytes.Add(footprint(fresh)) > g.log.cacheLimit {
 		g.uncacheThrough(g.last())
+	} else if first <= g.applied { // a leader may be ahead of its log
+		g.uncacheThrough(g.applied)
 	}
 }
 

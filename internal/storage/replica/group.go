@@ -48,6 +48,7 @@ type group struct {
 
 	gathered    gathered
 	held        held
+	early       early
 	readBarrier readBarrier
 	promise     promise
 	election    election
@@ -291,6 +292,7 @@ func (g *group) process() {
 			g.dispatch(&rd.Messages[i], rd.MustSync)
 		}
 	}
+	g.handOutEarly()
 	g.scheduleHeld()
 	g.structural, g.probing = false, false
 	g.readBarrier.grant(g.appliedIndex)
@@ -309,6 +311,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 			}
 		}
 		m.Responses = g.answerPreVotes(m.Responses)
+		g.noteAppended(m.Entries)
 		// A commit index alone is not worth a write: it goes with the next entries.
 		if mustSync || len(m.Responses) > 0 {
 			job := logJob{Group: g, Write: mustSync, HardState: g.hard, Entries: m.Entries, Responses: m.Responses}
@@ -316,7 +319,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 			g.stepper.appends = append(g.stepper.appends, job)
 		}
 	case raftpb.MsgStorageApply:
-		g.hold(m.Entries)
+		g.handOut(m.Entries)
 	case raftpb.MsgSnap:
 		g.sendSnapshot(base.ReplicaID(m.To))
 	case raftpb.MsgApp:
@@ -348,7 +351,7 @@ func (g *group) noteLeader() {
 	if g.leading {
 		g.deposed = g.stepper.now
 	}
-	g.leading = status.RaftState == raft.StateLeader
+	g.leading, g.early.own = status.RaftState == raft.StateLeader, nil
 	if g.leading {
 		// A new leader's first act is to append an empty entry.
 		first := g.lastIndex

@@ -189,7 +189,7 @@ func (r *Replica) proposeAs(ctx context.Context, proposal uint64, change raftpb.
 }
 
 func (r *Replica) appliedTerm() uint64 {
-	term, _ := r.host.Log.Group(r.rangeID).Term(r.Progress()) // the log always reaches back to what is applied
+	term, _ := r.host.Log.Group(r.rangeID).Term(r.loggedProgress()) // the log always reaches back to what is applied
 	return term
 }
 

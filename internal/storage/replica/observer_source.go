@@ -33,7 +33,7 @@ func (h *Host) tail(q *wire.Message, room bool) (wire.Kind, raftpb.Message) {
 	if r == nil || r.Observes() {
 		return wire.NoReplica, raftpb.Message{}
 	}
-	m := raftpb.Message{Commit: r.Progress(), Index: uint64(r.Descriptor().Generation)}
+	m := raftpb.Message{Commit: r.loggedProgress(), Index: uint64(r.Descriptor().Generation)}
 	if m.Commit <= q.Index || !room {
 		return wire.Tail, m
 	}

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// A leader applies nothing before its own log has it. So the node gives its leaderships away
+	// A leader that is ahead of its own log needs both followers, and can split nothing. So the node gives its leaderships away
 	// once one write takes stallTime, or slowWrites in a row each take slowTime.
 	slowWrites    = 3
 	slowTime      = 200 * time.Millisecond
