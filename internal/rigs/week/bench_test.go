@@ -41,9 +41,9 @@ func writeOrders(path string, rows, night int) {
 	must.Do(f.Close())
 }
 
-// BenchmarkNights times sync beside pull, on an idle cluster whose caches are warm. Run it with -benchtime 1x.
+// BenchmarkNights times sync beside pull, on an idle cluster that has each snapshot's whole pieces cached. Run it with -benchtime 1x.
 func BenchmarkNights(b *testing.B) {
-	for _, rows := range []int{5000, 3_000_000} {
+	for _, rows := range []int{5000, 1_000_000, 5_000_000} {
 		b.Run(fmt.Sprint(rows), func(b *testing.B) { benchmarkNights(b, rows) })
 	}
 }
