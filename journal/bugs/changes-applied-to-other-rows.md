@@ -17,3 +17,5 @@ For DuckDB it names a file that is never rewritten. A whole reload drops the com
 **Tests.** `e2e.TestThePostgresRecipeAppliesChangesOnlyToTheirSnapshot` and `e2e.TestTheDuckDBRecipeAppliesChangesOnlyToTheirCopy` run the manual's text.
 
 **Cost.** Other writers of the PostgreSQL table wait for the merge. The DuckDB recipe needs `jq`, and its first run after a reload fetches the whole table again.
+
+**Since then,** [`sync`](../sync-postgresql.md) has replaced the recipes for PostgreSQL, and the tests in `week` have replaced theirs.

@@ -11,3 +11,5 @@
 **Test.** `e2e.TestTheRecipesMergeChanges` runs the manual's text, and kills it after the commit.
 
 **Cost.** One more file for PostgreSQL.
+
+**Since then,** [`sync`](../sync-postgresql.md) has replaced the recipes for PostgreSQL, and the tests in `week` have replaced theirs.

@@ -17,3 +17,5 @@ The page also advised piping `pull -o -` into `psql`. It now advises `--exec`, s
 **Test.** `e2e.TestThePostgresRecipeReplacesTheRowsOnItsSecondNight`, which has such an older reader, and a night that fails.
 
 **A model-run tester** only read the recipe, and did not run it.
+
+**Since then,** [`sync`](../sync-postgresql.md) has replaced the recipes for PostgreSQL, and the tests in `week` have replaced theirs.

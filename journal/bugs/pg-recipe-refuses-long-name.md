@@ -6,6 +6,6 @@
 
 **Cause.** PostgreSQL cuts names to 63 bytes, and [`HEADER MATCH`](recipes-ignore-columns.md) compares the whole name in the file with the cut one.
 
-**What changed.** Only the manual, which now says so, and to write `HEADER` alone for such a table. That loaded the tester's table in one run by hand. The recipe's file of columns still stops a load after they change.
+**What changed.** At first only the manual, which said to write `HEADER` alone for such a table. Then [`sync`](../sync-postgresql.md) replaced the recipe. It has the server cut each name, and refuses two that become one.
 
-**Test.** The bug is open, and `e2e.TestThePostgresRecipeLoadsAColumnWithALongName` is expected to fail.
+**Test.** `week.TestPostgreSQLTakesLongAndOddNames`.

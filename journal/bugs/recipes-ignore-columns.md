@@ -19,3 +19,5 @@ Both of the manual's PostgreSQL recipes now keep the table's columns in a file, 
 The columns are read after the pull, so a change in between stops a load that would have been right. The one-line example in `pull --help` has no such check.
 
 The test is `e2e.TestThePostgresRecipeStopsAtALastColumnOfAnotherType`, which failed while the bug was open.
+
+**Since then,** [`sync`](../sync-postgresql.md) has replaced the recipes for PostgreSQL, and the tests in `week` have replaced theirs.

@@ -28,14 +28,15 @@ func (n Number) Negative() bool { return n.Hi < 0 }
 // Less reports whether n is below o.
 func (n Number) Less(o Number) bool { return n.Hi < o.Hi || n.Hi == o.Hi && n.Lo < o.Lo }
 
-func (n Number) negate() Number {
+// Negate returns -n.
+func (n Number) Negate() Number {
 	lo, borrow := bits.Sub64(0, n.Lo, 0)
 	return Number{Hi: -n.Hi - int64(borrow), Lo: lo}
 }
 
 func (n Number) magnitude() (hi, lo uint64) {
 	if n.Negative() {
-		n = n.negate()
+		n = n.Negate()
 	}
 	return uint64(n.Hi), n.Lo
 }
@@ -57,9 +58,13 @@ func (t *Table) Sum(column int, a, b Number) (Number, bool) {
 	if t.columns[column].kind == kindInt64 {
 		return sum, sum == numberOf(int64(lo))
 	}
+	return sum, sum.fitsDecimal()
+}
+
+func (n Number) fitsDecimal() bool {
 	limitHi, limitLo := bits.Mul64(wordBase, wordBase)
-	hi, lo := sum.magnitude()
-	return sum, hi < limitHi || hi == limitHi && lo < limitLo
+	hi, lo := n.magnitude()
+	return hi < limitHi || hi == limitHi && lo < limitLo
 }
 
 // parseDecimal reads a plain decimal numeral and multiplies it by 10^scale.
@@ -90,7 +95,7 @@ func parseDecimal(text []byte, scale int) (Number, error) {
 		n = n.withDigit(0)
 	}
 	if negative {
-		n = n.negate()
+		n = n.Negate()
 	}
 	return n, nil
 }

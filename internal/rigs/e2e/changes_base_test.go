@@ -7,6 +7,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// nights has scripts make a table with the snapshot monday, and gives them a function for later nights.
+const nights = `night() { printf 'id,memo,amount\n1,m,%s\n2,m,%s\n' $2 $3 > rows.csv; tidemark load ledger rows.csv; tidemark snapshots create $1 --tables ledger; } >/dev/null
+	echo '{"name":"ledger","primary_key":["id"],"columns":[{"name":"id","type":"int64"},{"name":"memo","type":"string"},{"name":"amount","type":"int64"}]}' | tidemark tables create - >/dev/null
+	night monday 100 1
+`
+
 func TestChangesAreToldOnlyFromAProvedBase(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1)
@@ -47,29 +53,5 @@ func TestChangesAreToldOnlyFromAProvedBase(t *testing.T) {
 				t.Errorf("got %q, want %q", got, tc.want)
 			}
 		})
-	}
-}
-
-func TestThePostgresRecipeReplacesTheRowsOnItsSecondNight(t *testing.T) {
-	t.Parallel()
-	needTool(t, "perl")
-	// The reader takes its snapshot before the second night, and first touches the table after it.
-	const reader = `BEGIN ISOLATION LEVEL REPEATABLE READ;
-SELECT 'begun';
-\! sh -c "$RECIPE"
-SELECT 'older ' || string_agg(amount::text, ' ' ORDER BY id) FROM ledger;`
-	got := shell(t, startCluster(t, 1), append(startPostgres(t), "RECIPE="+recipe(t, "Into PostgreSQL"), "READER="+reader), nights+`
-		amounts() { psql -Atc "SELECT '$1 ' || string_agg(amount::text, ' ' ORDER BY id) FROM ledger"; }
-		psql -qc 'CREATE TABLE ledger (id bigint, memo text, amount bigint CHECK (amount > 0))'
-		sh -c "$RECIPE"
-		night tuesday 70 2
-		printf '%s\n' "$READER" | psql -At
-		amounts second
-		night wednesday 60 0
-		sh -c "$RECIPE" 2>&1 || amounts failed`)
-	for _, want := range []string{"older 100 1\n", "second 70 2\n", "failed 70 2\n"} {
-		if !strings.Contains(got, want) {
-			t.Errorf("%q is not in:\n%s", want, got)
-		}
 	}
 }

@@ -100,53 +100,6 @@ func TestChangesNeverReplaceACopy(t *testing.T) {
 	}
 }
 
-func TestTheRecipesMergeChanges(t *testing.T) {
-	t.Parallel()
-	// Each script loads the snapshot $1 as the table $2, and ends by counting the rows that both tables have, and that either has.
-	const count = `"SELECT (SELECT count(*) FROM (SELECT * FROM ledger INTERSECT SELECT * FROM later) AS a) || ' of ' || (SELECT count(*) FROM (SELECT * FROM ledger UNION SELECT * FROM later) AS b)"`
-	for heading, prepare := range map[string]func(*testing.T) (env []string, load, compare string){
-		"Into PostgreSQL": func(t *testing.T) ([]string, string, string) {
-			return startPostgres(t), `tidemark pull ledger -o - --format csv --snapshot $1 | perl -pe 's/^\\\./"$&"/' |
-				psql -qc "CREATE TABLE $2 (id bigint PRIMARY KEY, memo text, amount numeric(38, 2) NOT NULL)" -c "COPY $2 FROM STDIN CSV HEADER" -c "COMMENT ON TABLE $2 IS '$1'"`, "psql -Atc " + count
-		},
-	} {
-		t.Run(heading, func(t *testing.T) {
-			t.Parallel()
-			env, load, compare := prepare(t)
-			cluster := startCluster(t, 1)
-			c := newClient(t, cluster, client.Config{})
-			noError(t, c.CreateTable(t.Context(), client.Table{Name: "ledger", PrimaryKey: []string{"id"}, Columns: []client.Column{
-				{Name: "id", Type: "int64"}, {Name: "memo", Type: "string", Nullable: true}, {Name: "amount", Type: "decimal"},
-			}}))
-			put := func(id int, memo any, amount string) client.Op {
-				return client.Put("ledger", toJSON(t, map[string]any{"id": id, "memo": memo, "amount": amount}))
-			}
-			must.Get(c.Commit(t.Context(), put(1, nil, "1"), put(2, "", "2"), put(3, "goes", "3"), put(4, "stays", "4")))
-			takeSnapshotOf(t, c, "ledger", "monday")
-			must.Get(c.Commit(t.Context(), put(1, "", "1"), put(2, nil, "999999999999999999999999999999999999.99"),
-				client.Delete("ledger", []byte(`{"id":3}`)), put(5, "a,\"b\"\n\\.\nc", "-0.01")))
-			takeSnapshotOf(t, c, "ledger", "tuesday")
-
-			recipe := codeUnder(t, "changes.md", heading)
-			merge := "{ " + recipe + "} || exit 1\n"
-			// The job is killed once the database has committed. By the next night, its change has been undone.
-			const killed = `psql() { command psql "$@"; [ "$1" != --single-transaction ] || kill -9 $$; }; `
-			env = append(env, "KILLED="+killed+strings.ReplaceAll(recipe, "tuesday", "wednesday"))
-			got := shell(t, cluster, env, "load() { "+load+"; }\nload monday ledger\n"+merge+merge+"load tuesday later\n"+compare+`
-				tidemark pull ledger -o undo.csv
-				printf 'id,memo,amount\n4,other,4\n' > more.csv; tidemark load ledger more.csv
-				tidemark snapshots create wednesday --tables ledger
-				if sh -c "$KILLED"; then exit 1; fi
-				tidemark load ledger undo.csv
-				tidemark snapshots create thursday --tables ledger
-				`+strings.ReplaceAll(merge, "tuesday", "thursday")+compare)
-			if strings.Count(got, "\n4 of 4\n") != 2 {
-				t.Errorf("after merging twice, or after a kill, the tables differ:\n%s", got)
-			}
-		})
-	}
-}
-
 func TestChangesAcrossOtherColumnsTypesOrKeys(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1)

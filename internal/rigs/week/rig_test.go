@@ -71,7 +71,7 @@ func newRig(t *testing.T, seed uint64, accounts int, nodeFlags ...string) *rig {
 func (r *rig) command(program string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(r.t.Context(), program, args...)
 	cmd.Dir, cmd.SysProcAttr = r.dir, &syscall.SysProcAttr{Setpgid: true}
-	cmd.Env = append(os.Environ(), "TIDEMARK_URL="+r.link.url(), "TIDEMARK_KEY="+r.key, "PATH="+buildDir+":"+os.Getenv("PATH"))
+	cmd.Env = append(os.Environ(), "TIDEMARK_URL="+r.link.url(), "TIDEMARK_KEY="+r.key, "PATH="+buildDir+":"+os.Getenv("PATH"), "XDG_CACHE_HOME="+r.dir+"/.cache")
 	return cmd
 }
 

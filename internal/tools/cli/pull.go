@@ -74,9 +74,7 @@ run, or its export was deleted (the next run starts a new export).`,
   tidemark pull entries -o mine.csv --columns id,amount --where 'amount>=100' --where 'kind in card,wire'
   tidemark pull ledger -o ledger.parquet --json
   tidemark pull ledger -o lake/ --format parquet --snapshot nightly@2027-01-06T01:00:00Z --shard 2/8
-  tidemark pull ledger --format csv --exec 'gzip > new.csv.gz && mv new.csv.gz ledger.csv.gz'
-  tidemark pull ledger -o ledger.csv && f=$(mktemp filtered.XXXXXX) && perl -pe 's/^\\\./"$&"/; s/\0/\xff/' ledger.csv > "$f" &&
-    { rm "$f"; psql -c "LOCK ledger IN SHARE ROW EXCLUSIVE MODE; DELETE FROM ledger; COPY ledger FROM STDIN (FORMAT csv, HEADER MATCH, ENCODING 'UTF8')"; } < "$f"`,
+  tidemark pull ledger --format csv --exec 'gzip > new.csv.gz && mv new.csv.gz ledger.csv.gz'`,
 		Args: tableArgs,
 		RunE: p.run,
 	}

@@ -54,6 +54,10 @@ If TARGET is up to date, it does nothing.
 A folder has current/, a link to a whole copy: current/TABLE/*.parquet or current/TABLE.csv,
 and current/manifest.json, by which 'tidemark verify TARGET' checks it.
 
+postgres://USER@HOST/DATABASE gets tables of the same names. They all change in one transaction,
+which commits only once PostgreSQL's own rows have the export's count and checksum.
+Give the password in $PGPASSWORD or ~/.pgpass.
+
 --then runs once a new copy is in place. If it fails or is killed, the next sync runs it again.
 $TIDEMARK_COPY names the copy's folder, and $TIDEMARK_SNAPSHOT and $TIDEMARK_SNAPSHOT_TS its instant.
 
@@ -61,7 +65,8 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the snapshot expired, 4 the deadl
 5 no snapshot is within --max-age, 6 the key was refused, 7 the target cannot take a table as it now is.`,
 		Example: `  tidemark sync books/
   tidemark sync books/ entries accounts --format csv --zstd
-  tidemark sync books/ --snapshot nightly --deadline 06:00 --max-age 20h --keep 3 --then ./load.sh`,
+  tidemark sync books/ --snapshot nightly --deadline 06:00 --max-age 20h --keep 3 --then ./load.sh
+  tidemark sync postgres://books@warehouse.example.com/books --snapshot nightly --deadline 06:00`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			if len(args) < 2 || args[0] == "" {
 				return exactArgs("TARGET")(cmd, args[:min(1, len(args))])

@@ -3,21 +3,44 @@ package cli
 import (
 	"cmp"
 	"net/url"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quarrytide/tidemark/internal/tools/mirror"
 	"github.com/quarrytide/tidemark/internal/tools/mirror/folder"
+	"github.com/quarrytide/tidemark/internal/tools/mirror/postgres"
 )
 
+// connectionString matches libpq's other way to name a database, which would otherwise become a folder with a password in its name.
+var connectionString = regexp.MustCompile(`^\s*(host|hostaddr|port|dbname|user|password|service|sslmode)\s*=`)
+
 // target returns the place that sync's first argument names. It opens nothing yet.
-func (s *syncCommand) target(_ *cobra.Command, location string, notify func(string)) (mirror.Target, error) {
-	if !looksRemote(location) {
+func (s *syncCommand) target(cmd *cobra.Command, location string, notify func(string)) (mirror.Target, error) {
+	if connectionString.MatchString(location) {
+		return nil, usageErrorf("sync takes PostgreSQL as a URL, such as postgres://USER@HOST/DATABASE; if this is a folder, begin it with ./")
+	} else if !looksRemote(location) {
 		return s.folderTarget(location, notify)
 	}
 	scheme, _, _ := strings.Cut(location, ":") // the rest may have a password
-	return nil, usageErrorf("sync cannot write to a location that begins with %q: it takes a folder, and if this is one, begin it with ./", scheme+":")
+	if strings.HasPrefix(location, "postgres://") || strings.HasPrefix(location, "postgresql://") {
+		return s.postgresTarget(cmd, location, notify)
+	}
+	return nil, usageErrorf("sync cannot write to a location that begins with %q: it takes postgres://... or a folder, and if this is one, begin it with ./", scheme+":")
+}
+
+func (s *syncCommand) postgresTarget(cmd *cobra.Command, location string, notify func(string)) (mirror.Target, error) {
+	for _, flag := range []string{"format", "zstd", "keep"} {
+		if cmd.Flags().Changed(flag) {
+			return nil, usageErrorf("--%s is for a folder, and not for PostgreSQL", flag)
+		}
+	}
+	target, err := postgres.New(location, postgres.Options{Adopt: s.adopt, Notify: notify})
+	if err != nil {
+		return nil, usageErrorf("%v", err)
+	}
+	return target, nil
 }
 
 func (s *syncCommand) folderTarget(dir string, notify func(string)) (mirror.Target, error) {

@@ -32,32 +32,53 @@ func eachChange(table, changes *schema.Table, format base.Format, earlier, later
 	was, now := newCursor(table, changes, format, earlier), newCursor(table, changes, format, later)
 	now.trusted = true
 	var change schema.Row
-	for was.err == nil && now.err == nil && (was.line != nil || now.line != nil) {
-		if !was.otherHeader && bytes.Equal(was.line, now.line) {
-			was.advance()
-			now.advance()
-			continue
+	return merge(was, now, func(order int) error {
+		if order < 0 {
+			change = was.appendDeletion(change[:0])
+		} else {
+			change = table.AppendChange(change[:0], nil, now.row)
 		}
-		change = change[:0]
-		order := was.compare(now)
+		return yield(change)
+	})
+}
+
+// EachChangedLine yields, in key order, the lines that differ between two NDJSON copies that both have a table's present columns.
+// was is nil for a row that is new, and now for one that has gone. They are valid only during the call.
+func EachChangedLine(table *schema.Table, earlier, later io.Reader, yield func(was, now []byte) error) error {
+	was, now := newCursor(table, nil, base.NDJSON, copyText{"the earlier copy", earlier}), newCursor(table, nil, base.NDJSON, copyText{"the later copy", later})
+	was.trusted, now.trusted = true, true
+	return merge(was, now, func(order int) error {
 		switch {
-		case was.err != nil || now.err != nil:
 		case order < 0:
-			was.checkOrder() // any other row has its place from the later copy
-			change = was.appendDeletion(change)
-		case order > 0 || !was.hasValuesOf(now):
-			change = table.AppendChange(change, nil, now.row)
+			return yield(was.line, nil)
+		case order > 0:
+			return yield(nil, now.line)
+		}
+		return yield(was.line, now.line)
+	})
+}
+
+// merge steps through two copies, and calls differ where the present row is only in the earlier (-1), only in the later (1), or has changed (0).
+func merge(was, now *cursor, differ func(order int) error) error {
+	for was.err == nil && now.err == nil && (was.line != nil || now.line != nil) {
+		order := 0
+		if was.otherHeader || !bytes.Equal(was.line, now.line) {
+			order = was.compare(now)
+			if order < 0 && was.err == nil {
+				was.checkOrder() // any other row has its place from the later copy
+			}
+			differs := was.err == nil && now.err == nil && (order != 0 || !was.hasValuesOf(now))
+			if differs && now.err == nil {
+				if err := differ(order); err != nil {
+					return err
+				}
+			}
 		}
 		if order <= 0 {
 			was.advance()
 		}
 		if order >= 0 {
 			now.advance()
-		}
-		if len(change) > 0 && was.err == nil && now.err == nil {
-			if err := yield(change); err != nil {
-				return err
-			}
 		}
 	}
 	return errors.Join(was.err, now.err)

@@ -1,0 +1,76 @@
+// Package pgserver runs a real PostgreSQL for a test.
+package pgserver
+
+import (
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+// Server listens only on a socket of its own, and trusts every user. "test" is a superuser.
+type Server struct {
+	// Dir has the socket.
+	Dir string
+
+	t   *testing.T
+	bin string
+	as  syscall.SysProcAttr
+}
+
+// Start starts a server that ends with the test. Without PostgreSQL it skips the test, except in CI.
+func Start(t *testing.T) *Server {
+	initdb := "initdb"
+	if debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); len(debian) > 0 {
+		initdb = debian[len(debian)-1]
+	}
+	initdb, err := exec.LookPath(initdb)
+	if err != nil && os.Getenv("CI") == "true" {
+		t.Fatal(err)
+	} else if err != nil {
+		t.Skip(err)
+	}
+	s := &Server{Dir: must.Get(os.MkdirTemp("", "pg")), t: t, bin: filepath.Dir(initdb)} // t.TempDir is too long for a socket, and closed to other users
+	t.Cleanup(func() { _ = os.RemoveAll(s.Dir) })
+	if os.Getuid() == 0 { // the server must run as an ordinary user
+		nobody := must.Get(user.Lookup("nobody"))
+		uid, gid := must.Get(strconv.Atoi(nobody.Uid)), must.Get(strconv.Atoi(nobody.Gid))
+		must.Do(os.Chown(s.Dir, uid, gid))
+		s.as.Credential = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
+	}
+	s.run("initdb", "--no-sync", "--auth=trust", "--username=test", "--encoding=UTF8", "--locale=C")
+	s.Restart()
+	t.Cleanup(s.Crash)
+	return s
+}
+
+// Crash stops the server without a checkpoint.
+func (s *Server) Crash() { s.run("pg_ctl", "stop", "--mode=immediate") }
+
+// Restart starts a server that has crashed.
+func (s *Server) Restart() {
+	s.run("pg_ctl", "start", "--wait", "--log", filepath.Join(s.Dir, "log"), "-o", "-F -h '' -p 5432 -k "+s.Dir)
+}
+
+func (s *Server) run(name string, args ...string) {
+	cmd := exec.Command(filepath.Join(s.bin, name), append(args, "-D", filepath.Join(s.Dir, "data"))...)
+	cmd.Dir, cmd.SysProcAttr = s.Dir, &s.as
+	if out, err := cmd.CombinedOutput(); err != nil {
+		s.t.Fatalf("%s: %v\n%s", name, err, out)
+	}
+}
+
+// Env returns the variables by which psql reaches it.
+func (s *Server) Env() []string {
+	return []string{"PGHOST=" + s.Dir, "PGPORT=5432", "PGUSER=test", "PGDATABASE=postgres", "PGCLIENTENCODING=UTF8"}
+}
+
+// URL returns that of a database, for a user.
+func (s *Server) URL(user, database string) string {
+	return "postgres://" + user + "@/" + database + "?port=5432&host=" + s.Dir
+}

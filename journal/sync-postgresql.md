@@ -1,0 +1,27 @@
+# Sync into PostgreSQL
+
+**Problem.** The manual's recipes took 16 to 18 lines of shell for each table, and were a steady source of wrong data: they [appended](bugs/pg-recipe-appends.md), [committed a part](bugs/pg-recipe-commits-part.md), [ignored columns](bugs/recipes-ignore-columns.md) and [applied changes to other rows](bugs/changes-applied-to-other-rows.md).
+After a merge, nothing showed that the table equalled the ledger.
+
+**Design.** Read each table out as the base, download against it, compare the two files, and then, in one transaction, write the rows that differ and read every table back. It commits only if each has the export's count, length and checksum.
+That proof is the only thing that correctness rests on. The base, the comparison and the lock against other syncs may all be wrong, and then cost only time.
+
+| Choice | Taken | Not taken, and why |
+|---|---|---|
+| Where the checksum is computed | In `sync`, from a binary `COPY`, by the code that writes exports | In SQL. A trial reproduced it for a million rows in 2 s, but `crc32` needs PostgreSQL 18, and each type's text would be written a second time. |
+| The format of `COPY` | Binary | Text depends on `DateStyle`, `TimeZone`, `extra_float_digits` and `bytea_output`, and cannot say the year 0000. |
+| The base | PostgreSQL's rows, in a file for one run | Last night's file would save a read, but takes the disk all day, and would not show altered rows. A pipe from `COPY` would hold a snapshot for the whole download. |
+| Replacing all rows | `DELETE` | After `TRUNCATE`, a rewrite or a swap of tables, an older snapshot sees no rows. A swap also loses views and grants. |
+| A new table | `COPY FREEZE` | Without it, a snapshot from before the table sees it empty. With it, that snapshot sees the new rows, which on a first night are one whole instant. |
+| Altered rows | Compared like any others | Deleting all would pass through a partner's `ON DELETE CASCADE`. It is left for rows that Tidemark could not have, such as NaN, and is refused where a foreign key cascades. |
+| `json` | `json` | `jsonb` reorders members and rewrites numbers, so it cannot give the checksum. |
+| Text keys | The database's collation, and `ORDER BY ... COLLATE "C"` for the base | A column in `"C"` would change what the partner's own `ORDER BY` and `upper` do. |
+| Whose table it is | A `regclass` in `_tidemark_tables` | A name would claim a table that someone made later. An OID does not outlast a dump, and a comment is the partner's. |
+| Long names | Cut by the server | A hash would keep two apart, but queries could not use the real name. |
+
+**What PostgreSQL does not allow.** Its catalog has no snapshots. A transaction that began before a change of columns, and had not yet touched the table, sees old rows under new columns. `LOCK` before the first query prevents that, and the week's reader does so.
+`ADD COLUMN` also keeps readers out until the commit. The lock is asked for with a limit that starts at 0.5 s and doubles, since new readers queue behind a lock that waits. The lock against writers is taken first and without a limit, because autovacuum gives way only after `deadlock_timeout`.
+
+**Column identity.** An export does not name its columns' places. But columns are added only at the end, so one that is out of order or has another type is new. A last column that is dropped and added again with its type looks the same, and only gets its new values.
+
+**A killed sync's backend** keeps its advisory lock until it notices. `client_connection_check_interval` makes that 0.2 s, and the next run waits 3 s for the lock. A run that has lost its own connection ends its earlier backend.
