@@ -6,7 +6,9 @@ import (
 	"io"
 	"net/http"
 	"sync/atomic"
+	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/delta"
 )
@@ -23,6 +25,7 @@ type earlierCopy struct {
 	rows      *delta.Base // nil until the first turn
 	exhausted atomic.Bool
 	last      chan struct{} // is closed when the last turn that was given out ends
+	instant   atomic.Uint64 // that it is thought to be of; zero if none is known, or it has turned out not to be
 	race      *race         // nil unless the copy is used only while that is quicker
 }
 
@@ -39,6 +42,7 @@ func newEarlierCopy(export Export, opts DownloadOptions) *earlierCopy {
 		return nil
 	}
 	e := &earlierCopy{layout: delta.NewLayout(table, formatOf(export)), source: opts.Base}
+	e.instant.Store(uint64(opts.BaseTS))
 	if opts.BaseIfQuicker {
 		e.race = new(race)
 	}
@@ -89,17 +93,20 @@ func (d *download) comparesNext() bool {
 func (f *fetch) fromBase(ctx context.Context) (ok bool) {
 	reply := new(packed)
 	defer reply.drop()
-	var outline *delta.Outline
-	if !f.base.exhausted.Load() && f.askDelta(ctx, delta.OutlineQuestion(), reply) {
-		var err error
-		// A checksum alone could miss a wrong row of the earlier copy.
-		if outline, err = f.base.layout.ReadOutline(*reply.frames, int(f.Bytes)); err != nil || f.digest == "" {
-			outline = nil
-		}
+	question, began := delta.OutlineQuestion(), time.Now()
+	if instant := f.base.instant.Load(); instant != 0 {
+		question = delta.HistoryQuestion(base.Timestamp(instant))
 	}
-	if outline != nil && f.base.race != nil { // the wait for the outline was for the piece, which a whole fetch would have had too
-		f.base.race.begin()
-		defer func() { f.base.race.end(ok, outline.WholeBytes) }()
+	var outline *delta.Outline
+	if !f.base.exhausted.Load() {
+		outline = f.askOutline(ctx, question, reply)
+	}
+	if outline != nil && f.base.race != nil {
+		if !outline.FromHistory() { // the wait was only for the piece, which a whole fetch would have had too
+			began = time.Now()
+		}
+		f.base.race.begin(began)
+		defer func(wholeBytes int) { f.base.race.end(ok, wholeBytes) }(outline.WholeBytes)
 	}
 	f.makeRoom()
 	*f.data = f.base.appendRows(ctx, *f.data, f.turn, outline, delta.MostBaseBytes(int(f.Bytes)))
@@ -109,12 +116,43 @@ func (f *fetch) fromBase(ctx context.Context) (ok bool) {
 	old := f.data
 	defer pieceBuffers.put(old)
 	f.data = new([]byte)
+	if outline.FromHistory() {
+		if f.applyChanges(outline, *old) {
+			return true
+		}
+		f.restart()
+		f.base.instant.Store(0)
+		outline = f.askOutline(ctx, delta.OutlineQuestion(), reply)
+	}
+	if outline == nil || outline.FromHistory() {
+		return false
+	}
 	plan := f.base.rows.NewPlan(outline, int(f.Bytes), *old)
 	defer plan.Release()
 	if ok = plan.Worthwhile() && f.follow(ctx, plan, reply) && f.finish(); !ok {
 		f.restart()
 	}
 	return ok
+}
+
+// askOutline returns nil if there is none, or the piece's digest did not come with it. A checksum alone could miss a wrong row of the earlier copy.
+func (f *fetch) askOutline(ctx context.Context, question []byte, reply *packed) *delta.Outline {
+	if !f.askDelta(ctx, question, reply) || f.digest == "" {
+		return nil
+	}
+	outline, err := f.base.layout.ReadOutline(*reply.frames, int(f.Bytes))
+	if err != nil {
+		return nil
+	}
+	return outline
+}
+
+// applyChanges reports whether what the node has told from its history makes the piece in f.data.
+func (f *fetch) applyChanges(changes *delta.Outline, old []byte) bool {
+	f.makeRoom()
+	var err error
+	*f.data, err = f.base.rows.AppendChanged(*f.data, changes, int(f.Bytes), old)
+	return err == nil && f.finish()
 }
 
 // follow asks a plan's questions, and makes f.data from the replies. reply is room to work in.

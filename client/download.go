@@ -48,6 +48,9 @@ type DownloadOptions struct {
 	// Cells that it has are then not fetched. It is read once, in order, and not after Download returns. The result is the same, and is
 	// checked the same, whatever Base holds and however it fails. It needs the export's Schema.
 	Base io.Reader
+	// BaseTS, if known, is the SnapshotTS of the export that Base came from. If a named snapshot still holds that instant, and
+	// the export is of a whole table, the nodes then tell the changes without any comparing. A wrong one costs only time.
+	BaseTS Timestamp
 	// BaseIfQuicker has whole pieces fetched in spite of Base, while the link would bring them clearly sooner than they can be compared.
 	BaseIfQuicker bool
 	// WireBytes, if set, has the bytes of the answers for pieces added to it as they arrive, repeats included.

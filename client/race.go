@@ -11,6 +11,8 @@ const (
 	assumedComparing, leastCompared = 40e6, 16
 	// clearLead is how many times as quick the link must be for whole pieces to win, since they take several times the bytes.
 	clearLead = 1.5
+	// retrial is how long comparing is held to its last speed, since the nodes may have been busy only for a while.
+	retrial = 10 * time.Second
 )
 
 // race measures how quickly comparisons with an earlier copy go, whether the nodes, the client or the round trips hold them back.
@@ -23,7 +25,15 @@ type race struct {
 	bytes    int // of the whole pieces that they have spared the link
 }
 
-func (r *race) begin() { r.count(1, 0) }
+// begin counts a comparison that has been running since some time.
+func (r *race) begin(since time.Time) {
+	r.mu.Lock()
+	if r.running == 0 {
+		r.busyTime += min(time.Since(since), time.Since(r.counted))
+	}
+	r.mu.Unlock()
+	r.count(1, 0)
+}
 
 func (r *race) end(spared bool, wholeBytes int) {
 	if !spared {
@@ -49,6 +59,9 @@ func (r *race) count(running, bytes int) {
 func (r *race) favoursComparing(linkRate float64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.running == 0 && time.Since(r.counted) > retrial {
+		r.busyTime, r.bytes, r.compared = 0, 0, 0
+	}
 	rate := assumedComparing
 	if r.compared >= leastCompared {
 		rate = float64(r.bytes) / r.busyTime.Seconds()

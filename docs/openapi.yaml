@@ -896,6 +896,7 @@ paths:
         that the client lacks. An empty answer means that the piece is better fetched whole.
         An answer that is not empty has a tag in `Tidemark-Columns`, and goes on after a cut as columns do, if the same body is sent again.
         A question is at most 1 MiB and an answer 8 MiB, and the package `internal/format/delta` describes them. They show nothing that is not in the export, so the URL alone is enough.
+        The first question may name the earlier copy's instant. If a named snapshot holds that, and the request has the key that owns this export of a whole table, the answer has the changes at once.
         Check the result against the piece's digest, and fetch the whole piece if it differs.
       security: [{}, {key: []}]
       parameters:
@@ -907,7 +908,14 @@ paths:
         content:
           application/octet-stream: {}
       responses:
-        "200": {$ref: "#/components/responses/Bytes"}
+        "200":
+          description: The answer. A failure after this aborts the connection.
+          headers:
+            Tidemark-Checksum: {required: true, description: Of the whole export's text., schema: {$ref: "#/components/schemas/Checksum"}}
+            Tidemark-Piece-Digest: {description: Of the piece., schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
+            Tidemark-Columns: {description: "LENGTH-TAG, unless the answer is empty.", schema: {type: string}}
+          content:
+            application/octet-stream: {}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteDownload

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -25,6 +26,7 @@ var errNotAPiece = base.Errorf(base.BadRequest, "offset and length must be those
 // If has shows that the client has the start of this same reply, that start is left out. announce is told the reply's tag, and how much it is about to write.
 //
 // It works from the rendering that an [Accept] with the same key would get as columns, but sends rows of no other instant.
+// It tells what has changed since another only to a key that could export that one.
 func (f *File) SendDelta(
 	ctx context.Context, client Client, start, end int64, key meta.KeyID, question []byte, has piece.Progress, announce func(tag piece.Tag, bytes int),
 ) error {
@@ -44,7 +46,14 @@ func (f *File) SendDelta(
 	} else if p.start != start || p.end != end {
 		return errNotAPiece
 	}
-	produce := func() (reply, error) { return f.reply(ctx, p, as, question) }
+	var old *File
+	if instant, named := delta.InstantIn(question); named {
+		old = f.earlier(instant, key)
+		if old == nil { // so that no reply is shared with a key that may have it
+			question = delta.OutlineQuestion()
+		}
+	}
+	produce := func() (reply, error) { return f.reply(ctx, p, as, question, old) }
 	var reply reply
 	err = abandonable(ctx, func() (err error) {
 		reply, err = s.replies.get(ctx, replyID{f.id, p.start, xxh3.Hash128(question)}, produce)
@@ -62,7 +71,7 @@ func (f *File) SendDelta(
 	if err := d.write(ctx, rest); err != nil {
 		return err
 	}
-	if delta.AsksForCells(question) && len(reply.body) > 0 {
+	if delta.HasCells(question, reply.body) {
 		d.countSent(end - start)
 	}
 	if end < f.Size() {
@@ -71,15 +80,29 @@ func (f *File) SendDelta(
 	return nil
 }
 
-func (f *File) reply(ctx context.Context, p filePiece, as form, question []byte) (r reply, err error) {
+// reply answers a question. old is the instant that it names, if any.
+func (f *File) reply(ctx context.Context, p filePiece, as form, question []byte, old *File) (r reply, err error) {
 	if p.isHeader() || len(question) == 0 { // which is how a client of release 0.5 begins, and it then fetches the whole piece
 		return r, nil
+	}
+	answer := func(p *delta.Piece) ([]byte, error) { return p.Reply(question) }
+	if old != nil {
+		if err := f.service.histories.Acquire(ctx, 1); err != nil {
+			return r, err
+		}
+		defer f.service.histories.Release(1)
+		earlier, err := old.appendAround(ctx, piece.SpareFrames.Grow(nil, 0), p, as)
+		defer piece.SpareFrames.Put(earlier)
+		question = delta.OutlineQuestion() // which is all that a client needs
+		if err == nil {
+			answer = func(p *delta.Piece) ([]byte, error) { return p.ReplyFrom(bytes.NewReader(earlier)) }
+		}
 	}
 	var refusal error // an error that a retry would only repeat
 	err = f.retry(ctx, func(round int) error {
 		return f.withText(ctx, p, as, round, func(text []byte, holds piece.Contents) {
 			r.digest = holds.Digest
-			r.body, refusal = f.compare(ctx, text, int(holds.Tag.Bytes), question)
+			r.body, refusal = f.compare(ctx, text, int(holds.Tag.Bytes), answer)
 		})
 	})
 	return r, errors.Join(err, refusal)
@@ -115,7 +138,8 @@ func (f *File) decode(ctx context.Context, frames piece.Frames, shape patch.Shap
 	if err := s.pacer.Wait(ctx, pace.Unpacking, int(shape.Total)); err != nil {
 		return nil, err
 	}
-	text, err := s.codec.AppendText(piece.SpareFrames.Grow(nil, shape.Total), frames, shape.Total, columns.NewDecoder(f.table, f.id.format))
+	blocks := columns.NewDecoder(f.table, f.id.format).WithWatcher(func([]byte, int, []int) { s.pacer.GiveWay() })
+	text, err := s.codec.AppendText(piece.SpareFrames.Grow(nil, shape.Total), frames, shape.Total, blocks)
 	if err != nil || !shape.Patched() {
 		return text, err
 	}
@@ -126,7 +150,7 @@ func (f *File) decode(ctx context.Context, frames piece.Frames, shape patch.Shap
 var spareEncoders memory.Shelf[columns.Encoder]
 
 // compare answers a question about a piece's text. It returns nothing if the whole piece, of wholeBytes, is the better answer or the only one.
-func (f *File) compare(ctx context.Context, text []byte, wholeBytes int, question []byte) (body []byte, ended error) {
+func (f *File) compare(ctx context.Context, text []byte, wholeBytes int, answer func(*delta.Piece) ([]byte, error)) (body []byte, ended error) {
 	const giveWayBytes = 8 << 10
 	pacer, unpaced, encoder := f.service.pacer, 0, spareEncoders.Get()
 	worked := func(bytes int) {
@@ -138,7 +162,7 @@ func (f *File) compare(ctx context.Context, text []byte, wholeBytes int, questio
 		}
 	}
 	err := contain.Call(func() (err error) {
-		body, err = delta.NewLayout(f.table, f.id.format).NewPiece(text, wholeBytes, encoder, worked).Reply(question)
+		body, err = answer(delta.NewLayout(f.table, f.id.format).NewPiece(text, wholeBytes, encoder, worked))
 		spareEncoders.Put(encoder)
 		return err
 	})

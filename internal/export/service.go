@@ -101,6 +101,7 @@ type Service struct {
 	preparer       preparer
 	reading, ahead *piece.Pool
 	comparisons    *semaphore.Weighted // of a piece with a client's earlier copy
+	histories      *semaphore.Weighted // those comparisons that hold the rows of an earlier instant
 
 	// maxWait is how long a client is left without a byte before it is told to come back.
 	maxWait atomic.Pointer[time.Duration]
@@ -128,6 +129,7 @@ func New(cfg Config) (*Service, error) {
 		partPages:   partPages,
 		replies:     replies,
 		comparisons: semaphore.NewWeighted(render.Slots(cfg.Memory)),
+		histories:   semaphore.NewWeighted(2 * render.Slots(cfg.Memory)),
 		source:      cfg.Source,
 		log:         cfg.Logger,
 		codec:       codec,

@@ -48,8 +48,10 @@ func readWants(m *message, wants []want) {
 	}
 }
 
-// AsksForCells reports whether a question is the third, whose reply stands for the piece.
-func AsksForCells(question []byte) bool { return len(question) > 0 && question[0] == askCells }
+// HasCells reports whether a reply is the last about a piece, and so stands for it.
+func HasCells(question, reply []byte) bool {
+	return len(reply) > 0 && (question[0] == askCells || question[0] == askOutline && reply[0] == replyHistory)
+}
 
 // Complete reports whether the base has all of the piece, so that there is no third question.
 func (p *Plan) Complete() bool {
@@ -78,6 +80,7 @@ func (p *Plan) CellQuestion() (_ []byte, ok bool) {
 // chunk cuts the skeleton of a row of the base.
 func (p *Plan) chunk(old int) {
 	p.chunks.set(appendSkeleton(p.chunks.text[:0], p.old.at(old), p.holesOf(old)), p.chunkBytes)
+	p.worked(len(p.chunks.text) / 4)
 }
 
 // lacking is what a client is sent, by part.
@@ -97,6 +100,7 @@ func (p *Piece) lackingCells(m *message) ([]byte, error) {
 	hot, chunkBytes, wants := p.readFields(m), m.count(0, mostChunkBytes), make([]want, p.len())
 	readWants(m, wants)
 	sent := lacking{hot: make([][][]byte, len(hot))}
+	p.cells = p.cellsFor(hot)
 	for row, w := range wants {
 		m.require(w != wantRepair || chunkBytes >= leastChunkBytes)
 		if w == wantNothing || m.failed {
@@ -258,6 +262,7 @@ func (p *Plan) AppendPiece(dst, reply []byte) (_ []byte, err error) {
 		if len(dst) > end || r.scripts.failed {
 			return dst, ErrMalformed
 		}
+		p.worked(len(p.hot) + 1)
 	}
 	return dst, r.scripts.end()
 }

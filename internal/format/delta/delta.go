@@ -10,6 +10,8 @@
 //  3. It says what it wants of each row: nothing, the hot fields, the whole row, or the hot fields and what the skeleton has
 //     besides some chunks, whose hashes it sends. The node packs all that by column.
 //
+// If the cluster still holds the base's instant, the node answers the first question with the changes: see history.go.
+//
 // The hashes are short, and now and then two texts share one. So the client checks what it has made against the
 // piece's digest, and fetches the whole piece if they differ. All that a node sends follows from the piece and the question.
 package delta
@@ -34,6 +36,9 @@ const (
 	askMatches = 'm'
 	askCells   = 'c'
 )
+
+// The first byte of a reply to the first question says which it is.
+const replyOutline, replyHistory = 'o', 'h'
 
 // ErrMalformed means that a message does not fit the piece, or the question that it answers.
 var ErrMalformed = errors.New("a comparison with an earlier copy is malformed")

@@ -130,6 +130,24 @@ func fetch(l *Layout, source io.Reader, lines [][]byte, pieceRows int) (cost tra
 	return cost
 }
 
+// fetchFromHistory is [fetch] where the node has the earlier text too.
+func fetchFromHistory(l *Layout, earlier []byte, lines [][]byte, pieceRows int) (cost traffic) {
+	b := l.NewBase(bytes.NewReader(earlier))
+	for some := range slices.Chunk(lines, pieceRows) {
+		piece := newPiece(l, some)
+		reply := must.Get(piece.ReplyFrom(bytes.NewReader(earlier)))
+		o := must.Get(l.ReadOutline(reply, len(piece.text)))
+		old := b.AppendRows(nil, nil, o.FirstKey, o.LastKey, MostBaseBytes(len(piece.text)))
+		cost.wire, cost.whole = cost.wire+len(reply), cost.whole+piece.wholeBytes
+		if !o.FromHistory() {
+			cost.wire += piece.wholeBytes
+		} else if !bytes.Equal(must.Get(b.AppendChanged(nil, o, len(piece.text), old)), piece.text) {
+			cost.spoilt++
+		}
+	}
+	return cost
+}
+
 func TestANightCostsWhatHasChanged(t *testing.T) {
 	replace := func(column, from, to string) func(author, record) {
 		return func(a author, r record) {
@@ -187,9 +205,12 @@ func TestANightCostsWhatHasChanged(t *testing.T) {
 		}
 		was, is := tableOf(cmp.Or(tc.was, allColumns)), tableOf(cmp.Or(tc.is, allColumns))
 		for _, format := range formattest.Formats {
-			source := iotest.HalfReader(bytes.NewReader(slices.Concat(was.Header(format), slices.Concat(linesOf(was, format, old)...))))
-			cost := fetch(NewLayout(is, format), source, linesOf(is, format, now), count/2)
-			t.Logf("%s, %v: %.1f%%", name, format, 100*cost.share())
+			l, earlier, lines := NewLayout(is, format), slices.Concat(was.Header(format), slices.Concat(linesOf(was, format, old)...)), linesOf(is, format, now)
+			cost, held := fetch(l, iotest.HalfReader(bytes.NewReader(earlier)), lines, count/2), fetchFromHistory(l, earlier, lines, count/2)
+			t.Logf("%s, %v: %.1f%%, and %.1f%% from history", name, format, 100*cost.share(), 100*held.share())
+			if held.share() > min(cost.share()+0.1*cost.share(), tc.most) || held.spoilt > 0 {
+				t.Errorf("%s, as %v: from history it took %.3f of a whole copy's bytes, and %d pieces were wrong", name, format, held.share(), held.spoilt)
+			}
 			if cost.share() > tc.most || cost.spoilt > 0 {
 				t.Errorf("%s, as %v: it took %.3f of a whole copy's bytes, and %d pieces were wrong", name, format, cost.share(), cost.spoilt)
 			}
@@ -262,6 +283,7 @@ func FuzzMessages(f *testing.F) {
 		must.Equal(f, "the piece", string(follow(plan, ask)), string(piece.text))
 		f.Add(format == base.CSV, text, said[2], said[1], said[3], said[5])
 		f.Add(format == base.CSV, text, said[4], said[1], said[3], said[5])
+		f.Add(format == base.CSV, text, said[0], must.Get(piece.ReplyFrom(bytes.NewReader(text))), said[3], said[5])
 		pieces = append(pieces, piece)
 	}
 	bases := []*Base{pieces[0].NewBase(bytes.NewReader(nil)), pieces[1].NewBase(bytes.NewReader(nil))}
@@ -278,6 +300,10 @@ func FuzzMessages(f *testing.F) {
 		}
 		o, err := piece.ReadOutline(outline, len(piece.text))
 		if err != nil {
+			return
+		}
+		if o.FromHistory() {
+			_, _ = b.AppendChanged(nil, o, len(piece.text), old)
 			return
 		}
 		plan := b.NewPlan(o, len(piece.text), old)

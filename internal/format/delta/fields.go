@@ -67,16 +67,12 @@ func (l *Layout) locate(f *field, line []byte, cells []span) (value span, found 
 	if !f.isMember() {
 		return value, true
 	}
-	sought := f.name[min(l.quoteBytes, len(f.name)-1):] // its first letter is far rarer than the quote before that
-	for left := f.repeats + 1; left > 0; {
-		n := bytes.Index(value.in(line), []byte(sought))
+	for range f.repeats + 1 {
+		n := afterName(value.in(line), f.name, l.quoteBytes)
 		if n < 0 {
 			return span{}, false
 		}
-		value.start += int32(n + len(sought))
-		if bytes.HasSuffix(line[:value.start], []byte(f.name)) {
-			left--
-		}
+		value.start += int32(n)
 	}
 	value.end = value.start + int32(jsonLen(value.in(line), l.quoteBytes))
 	return value, value.start < value.end

@@ -2,6 +2,8 @@ package delta
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -18,6 +20,7 @@ type Layout struct {
 	format   base.Format
 	columns  []schema.Column
 	printers []schema.Printer
+	shapes   []cellShape
 	lineEnd  string
 	key      []int
 	// quoteBytes is how long a quote is within a JSON value. CSV doubles it.
@@ -31,6 +34,9 @@ func NewLayout(table *schema.Table, format base.Format) *Layout {
 	l := &Layout{table: table, format: format, columns: definition.Columns, quoteBytes: 1}
 	l.printers, l.lineEnd = table.Printers(format)
 	l.decoder = sync.OnceValue(func() *columns.Decoder { return columns.NewDecoder(table, format) })
+	for i, c := range l.columns {
+		l.shapes = append(l.shapes, shapeOf(c, l.printers[i]))
+	}
 	for _, name := range definition.PrimaryKey {
 		column, _ := table.Column(name)
 		l.key = append(l.key, column)
@@ -46,27 +52,52 @@ type span struct{ start, end int32 }
 
 func (s span) in(line []byte) []byte { return line[s.start:s.end] }
 
-// split finds each column's cell in a line. If that is not one of the table's, it leaves all cells empty.
-// It takes the last cell to be all that is left, and checks no value.
+// split finds the cells of a line's first columns. It is the inner loop of both sides, and checks nothing:
+// a line that is not one of the table's only gives cells that match no other's.
 func (l *Layout) split(cells []span, line []byte) {
-	at, end := 0, len(line)-len(l.lineEnd)
-	for i := range cells {
-		before := l.printers[i].Before
-		if end-at < len(before) || string(line[at:at+len(before)]) != before {
-			clear(cells)
-			return
-		}
-		start := at + len(before)
-		switch {
-		case i == len(cells)-1:
-			at = end
+	line = line[:max(len(line)-len(l.lineEnd), 0)]
+	at := 0
+	for i, shape := range l.shapes[:len(cells)] {
+		start := min(at+shape.before, len(line))
+		switch rest := line[start:]; {
+		case i == len(l.shapes)-1:
+			at = len(line)
+		case 0 < shape.usual && shape.usual < len(rest) && rest[shape.usual] == ',' && rest[0] != shape.nullStart:
+			at = start + shape.usual
+		case shape.hasNoComma:
+			at = start + lenUpTo(rest, ',')
 		case l.format == base.CSV:
-			at = start + csvLen(line[start:end])
+			at = start + csvLen(rest)
 		default:
-			at = start + jsonLen(line[start:end], 1)
+			at = start + jsonLen(rest, 1)
 		}
 		cells[i] = span{int32(start), int32(at)}
 	}
+}
+
+// cellShape is what a column's type says of its cells.
+type cellShape struct {
+	before     int // the bytes between it and the cell before
+	usual      int // its length unless it is null, if that is fixed
+	nullStart  byte
+	hasNoComma bool
+}
+
+func shapeOf(c schema.Column, p schema.Printer) cellShape {
+	s := cellShape{before: len(p.Before), nullStart: (p.Null + ",")[0], hasNoComma: c.Type != schema.String && c.Type != schema.JSON && c.Type != schema.Bytes}
+	if c.Type == schema.UUID || c.Type == schema.Date || c.Type == schema.Timestamp {
+		s.usual = len(p.AppendNumber(nil, schema.Number{})) + 2*len(p.Quote)
+	}
+	return s
+}
+
+// cellsFor returns room for the cells up to the last that the key or some fields need.
+func (l *Layout) cellsFor(fields []field) []span {
+	last := slices.Max(l.key)
+	if len(fields) > 0 {
+		last = max(last, fields[len(fields)-1].column)
+	}
+	return make([]span, last+1)
 }
 
 func (l *Layout) keyHash(line []byte, cells []span) (hash uint32) {
@@ -87,11 +118,45 @@ func csvLen(text []byte) int {
 	return at + lenUpTo(text[at:], ',')
 }
 
+const ones, highs = 0x0101010101010101, 0x8080808080808080
+
+// zeroBytes has the high bit set in the lowest byte of a word that is zero, and perhaps in later ones.
+func zeroBytes(word uint64) uint64 { return (word - ones) &^ word & highs }
+
+// lenUpTo looks at the first few words itself, since most values are so short that a call would cost more.
 func lenUpTo(text []byte, end byte) int {
-	if n := bytes.IndexByte(text, end); n >= 0 {
-		return n
+	const short = 24
+	at := 0
+	for ; at < short && at+8 <= len(text); at += 8 {
+		if found := zeroBytes(binary.LittleEndian.Uint64(text[at:]) ^ ones*uint64(end)); found != 0 {
+			return at + bits.TrailingZeros64(found)/8
+		}
+	}
+	if n := bytes.IndexByte(text[at:], end); n >= 0 {
+		return at + n
 	}
 	return len(text)
+}
+
+// afterName returns where the first mention of a member's name ends, or -1. It seeks the name's colon and its
+// first letter together, eight places at a time. Either by itself is so common in JSON that [bytes.Index] takes thrice as long.
+func afterName(text []byte, name string, quoteBytes int) int {
+	letter, last, at := min(quoteBytes, len(name)-1), len(name)-1, 0
+	letters, colons := ones*uint64(name[letter]), ones*uint64(name[last])
+	for ; at+last+8 <= len(text); at += 8 {
+		found := zeroBytes(binary.LittleEndian.Uint64(text[at+letter:]) ^ letters | (binary.LittleEndian.Uint64(text[at+last:]) ^ colons))
+		for ; found != 0; found &= found - 1 {
+			if start := at + bits.TrailingZeros64(found)/8; string(text[start:start+len(name)]) == name {
+				return start + len(name)
+			}
+		}
+	}
+	for ; at+last < len(text); at++ {
+		if text[at+last] == name[last] && string(text[at:at+len(name)]) == name {
+			return at + len(name)
+		}
+	}
+	return -1
 }
 
 // jsonLen returns the length of the value that text begins with, in which each quote takes quoteBytes.

@@ -13,6 +13,8 @@ import (
 // keyHashBytes is enough to tell a row from its neighbours. A false match costs only that row.
 const keyHashBytes = 2
 
+const mostHashBytes = 8
+
 // groupHashBytes allows for each group to be sought at each row, and for one piece in some hundreds to be spoilt at worst.
 func groupHashBytes(rows, groupRows int) int {
 	const least = 4 // since the base may have far more rows than the piece
@@ -50,11 +52,8 @@ func (h *rowHashes) ofGroup(first, groupRows int) (sum uint64) {
 
 // MatchQuestion returns the second question.
 func (p *Plan) MatchQuestion() []byte {
-	p.findHoles()
 	p.hashes.reset()
-	for row := range p.old.len() {
-		p.hashes.add(&p.strategy, p.old.at(row), p.holesOf(row))
-	}
+	p.cut(func(line []byte, holes []hole) { p.hashes.add(&p.strategy, line, holes) })
 	dense := 0
 	if p.dense {
 		dense = 1
@@ -75,7 +74,7 @@ func (p *Plan) groups() int {
 }
 
 func (p *Piece) matches(m *message) ([]byte, error) {
-	const mostGroupRows, mostHashBytes = 256, 8
+	const mostGroupRows = 256
 	s := strategy{hot: p.readFields(m), dense: m.count(0, 1) == 1, groupRows: m.count(0, mostGroupRows), hashBytes: m.count(1, mostHashBytes)}
 	width := groupHashBytes(p.len(), s.groupRows)
 	groups := make(map[uint64]int, len(m.rest)/width)
@@ -88,6 +87,7 @@ func (p *Piece) matches(m *message) ([]byte, error) {
 
 	hashes := rowHashes{skeletons: make([]uint64, 0, p.len()), lines: make([]uint64, 0, p.len())}
 	keys := make([]uint32, p.len())
+	p.cells = p.cellsFor(s.hot)
 	for row := range keys {
 		line := p.cut(row, s.hot)
 		keys[row] = p.keyHash(line, p.cells)

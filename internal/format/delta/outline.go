@@ -10,7 +10,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-//	outline = first key, last key, rows, the whole piece's bytes on the wire, fields, the mean length of each, sample...
+//	outline = 'o' head, fields, the mean length of each, sample...
+//	head    = first key, last key, rows, the whole piece's bytes on the wire
 //	sample  = a hash of the row's key (4), and for each field a hash (1) of its value, and of both ends of that if the field is long
 //
 // The fields are every column, each followed by the members that it often has. A column's own hash leaves those out.
@@ -37,6 +38,11 @@ type Outline struct {
 	fields            []field
 	lengths           []int
 	samples           []byte
+	changes           []byte // the rest of a reply from history
+}
+
+func (o *Outline) appendHead(kind byte) []byte {
+	return appendCounts(appendString(appendString([]byte{kind}, o.FirstKey), o.LastKey), o.rows, o.WholeBytes)
 }
 
 // probeCount returns how many hashes a sample has of a field.
@@ -116,7 +122,8 @@ func (l *Layout) commonFields(samples []sample) (fields []field) {
 	return fields
 }
 
-func (p *Piece) outline() ([]byte, error) {
+// outline takes as many samples as suit a piece of so many bytes on the wire.
+func (p *Piece) outline(suitedBytes int) ([]byte, error) {
 	const describing = 16 // the samples that say which fields there are
 	keys := newOrigin(p.Layout)
 	first, firstErr := keys.keyOf(p.at(0))
@@ -126,7 +133,7 @@ func (p *Piece) outline() ([]byte, error) {
 	}
 	samples := p.samples(mostSamples)
 	some := samples[:min(describing, len(samples))]
-	o := Outline{fields: p.commonFields(some)}
+	o := Outline{FirstKey: first, LastKey: last, rows: p.len(), WholeBytes: p.wholeBytes, fields: p.commonFields(some)}
 	for _, f := range o.fields {
 		total := 0
 		for _, s := range some {
@@ -135,19 +142,25 @@ func (p *Piece) outline() ([]byte, error) {
 		}
 		o.lengths = append(o.lengths, (total+len(some)-1)/len(some))
 	}
-	out := appendCounts(appendString(appendString(nil, first), last), p.len(), p.wholeBytes)
-	out = appendCounts(appendFields(out, o.fields), o.lengths...)
-	for _, s := range samples[:min(max(p.wholeBytes/sampleShare/o.sampleBytes(), leastSamples), len(samples))] {
+	out := appendCounts(appendFields(o.appendHead(replyOutline), o.fields), o.lengths...)
+	for _, s := range samples[:min(max(suitedBytes/sampleShare/o.sampleBytes(), leastSamples), len(samples))] {
 		out = p.appendProbes(appendHash(out, uint64(p.keyHash(s.line, s.cells)), sampleKeyBytes), &o, s.line, s.cells)
 		p.worked(len(s.line))
 	}
 	return out, nil
 }
 
-// ReadOutline reads the reply to [OutlineQuestion] for a piece of textBytes. The outline keeps none of its memory.
+// ReadOutline reads the reply to the first question for a piece of textBytes. The outline keeps none of its memory.
 func (l *Layout) ReadOutline(reply []byte, textBytes int) (*Outline, error) {
 	m := message{rest: slices.Clone(reply)}
-	o := &Outline{FirstKey: m.string(), LastKey: m.string(), rows: m.count(1, min(textBytes, maxRows)), WholeBytes: m.count(1, math.MaxInt32), fields: l.readFields(&m)}
+	kind := m.hash(1)
+	o := &Outline{FirstKey: m.string(), LastKey: m.string(), rows: m.count(1, min(textBytes, maxRows)), WholeBytes: m.count(1, math.MaxInt32)}
+	if kind == replyHistory && len(m.rest) > 0 {
+		o.changes = m.rest
+		return o, nil
+	}
+	m.require(kind == replyOutline)
+	o.fields = l.readFields(&m)
 	for range o.fields {
 		o.lengths = append(o.lengths, m.count(0, 8*schema.MaxRowBytes))
 	}

@@ -17,7 +17,7 @@ type Piece struct {
 
 // NewPiece takes the text of a piece, which has wholeBytes on the wire. worked is as for [columns.Encoder.AppendBlock].
 func (l *Layout) NewPiece(text []byte, wholeBytes int, encoder *columns.Encoder, worked func(bytes int)) *Piece {
-	p := &Piece{Layout: l, wholeBytes: wholeBytes, encoder: encoder, worked: worked, cells: make([]span, len(l.columns))}
+	p := &Piece{Layout: l, wholeBytes: wholeBytes, encoder: encoder, worked: worked}
 	p.set(l.format, text)
 	return p
 }
@@ -29,7 +29,7 @@ func (p *Piece) Reply(question []byte) ([]byte, error) {
 	}
 	switch m := (&message{rest: question[1:]}); {
 	case question[0] == askOutline && len(m.rest) == 0:
-		return p.outline()
+		return p.outline(p.wholeBytes)
 	case question[0] == askMatches:
 		return p.matches(m)
 	case question[0] == askCells:
@@ -40,10 +40,12 @@ func (p *Piece) Reply(question []byte) ([]byte, error) {
 
 // cut returns a row, and finds its cells and holes.
 func (p *Piece) cut(row int, hot []field) []byte {
-	const passesPerZstd = 8
 	line := p.at(row)
 	p.split(p.cells, line)
 	p.holes = p.appendHoles(p.holes[:0], hot, line, p.cells)
-	p.worked(len(line) * (passesPerZstd + len(hot)) / (passesPerZstd * passesPerZstd))
+	p.worked(passCost(line, hot))
 	return line
 }
+
+// passCost returns how many bytes zstd would compress in the time that it takes to cut a line.
+func passCost(line []byte, hot []field) int { return len(line) * (8 + len(hot)) / 64 }

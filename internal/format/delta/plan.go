@@ -8,10 +8,10 @@ type Plan struct {
 	strategy
 	outline   *Outline
 	textBytes int
+	worked    func(bytes int) // as for a [Piece], since a node may follow a plan too
 
 	// These are of the base's rows between the piece's keys.
 	old      rows
-	cells    []span
 	keys     []uint32
 	holes    []hole
 	holeEnds []int32
@@ -28,18 +28,30 @@ var sparePlans = sync.Pool{New: func() any { return new(Plan) }}
 // NewPlan compares the outline of a piece of textBytes with what [Base.AppendRows] gave for its keys. It may be called while the base is being read.
 // The caller releases the plan, and leaves old alone until then.
 func (b *Base) NewPlan(o *Outline, textBytes int, old []byte) *Plan {
-	p := sparePlans.Get().(*Plan)
-	p.Layout, p.outline, p.textBytes = b.Layout, o, textBytes
-	p.old.set(b.format, b.conform(old, MostBaseBytes(textBytes)))
-	if most := mostRowsFactor*o.rows + 1<<10; p.old.len() > most {
-		p.old.ends = p.old.ends[:most]
-	}
-	p.cells, p.keys = resized(p.cells, p.old.len()*len(p.columns)), resized(p.keys, p.old.len())
+	p := b.newPlan(o, textBytes, old, func(int) {})
+	p.strategy = p.weighSamples(1).choose()
+	return p
+}
+
+// newPlan returns one that lacks its strategy.
+func (b *Base) newPlan(o *Outline, textBytes int, old []byte, worked func(bytes int)) *Plan {
+	p := b.bind(o, textBytes, old, worked)
+	p.keys = resized(p.keys, p.old.len())
+	cells := p.cellsFor(nil)
 	for row := range p.keys {
-		p.split(p.cellsOf(row), p.old.at(row))
-		p.keys[row] = p.keyHash(p.old.at(row), p.cellsOf(row))
+		p.split(cells, p.old.at(row))
+		p.keys[row] = p.keyHash(p.old.at(row), cells)
+		worked(len(cells))
 	}
-	p.strategy = p.weighSamples(textBytes).choose()
+	return p
+}
+
+// bind returns a plan that has only the base's rows.
+func (b *Base) bind(o *Outline, textBytes int, old []byte, worked func(bytes int)) *Plan {
+	p := sparePlans.Get().(*Plan)
+	p.Layout, p.outline, p.textBytes, p.worked = b.Layout, o, textBytes, worked
+	p.old.set(b.format, b.conform(old, MostBaseBytes(textBytes)))
+	p.old.ends = p.old.ends[:min(p.old.len(), mostRowsFactor*o.rows+1<<10)]
 	return p
 }
 
@@ -56,17 +68,23 @@ func (p *Plan) Worthwhile() bool {
 
 // Release lets the plan's memory be used for another.
 func (p *Plan) Release() {
-	p.old.text, p.outline = nil, nil
+	p.old.text, p.outline, p.worked = nil, nil, nil
 	sparePlans.Put(p)
 }
 
-func (p *Plan) cellsOf(row int) []span { return p.cells[row*len(p.columns):][:len(p.columns)] }
-
-func (p *Plan) findHoles() {
+// cut finds the holes of each row of the base, and then shows that row to use.
+func (p *Plan) cut(use func(line []byte, holes []hole)) {
 	p.holes, p.holeEnds = p.holes[:0], append(p.holeEnds[:0], 0)
+	cells := p.cellsFor(p.hot)
 	for row := range p.old.len() {
-		p.holes = p.appendHoles(p.holes, p.hot, p.old.at(row), p.cellsOf(row))
+		line := p.old.at(row)
+		if len(p.hot) > 0 {
+			p.split(cells, line)
+			p.holes = p.appendHoles(p.holes, p.hot, line, cells)
+		}
 		p.holeEnds = append(p.holeEnds, int32(len(p.holes)))
+		use(line, p.holesOf(row))
+		p.worked(passCost(line, p.hot))
 	}
 }
 

@@ -40,13 +40,15 @@ type evidence struct {
 	gone    float64 // the base's rows that the piece must lack, for each that it has
 
 	rowCost, byteCost float64 // of a whole row, and of one byte of its values
+	hashCost          float64
 	lineBytes         float64
 	chunkBytes        int
 }
 
-func (p *Plan) weighSamples(textBytes int) *evidence {
+// weighSamples is given what a byte of a hash costs, which is nothing unless it crosses the link.
+func (p *Plan) weighSamples(hashCost float64) *evidence {
 	o := p.outline
-	e := &evidence{Outline: o, rowCost: float64(o.WholeBytes) / float64(o.rows), lineBytes: float64(textBytes) / float64(o.rows)}
+	e := &evidence{Outline: o, hashCost: hashCost, rowCost: float64(o.WholeBytes) / float64(o.rows), lineBytes: float64(p.textBytes) / float64(o.rows)}
 	e.gone = float64(max(p.old.len()-o.rows, 0)) / float64(o.rows)
 	valueBytes := 1
 	for i, f := range o.fields {
@@ -56,16 +58,18 @@ func (p *Plan) weighSamples(textBytes int) *evidence {
 	}
 	e.byteCost = e.rowCost / float64(valueBytes)
 	// This length makes the chunks' hashes cost as much as what is lost around two changes.
-	e.chunkBytes = int(min(max(math.Sqrt(e.lineBytes*chunkHashBytes/(2*spoiltChunks*e.literalByteCost())), leastChunkBytes), mostChunkBytes))
+	e.chunkBytes = int(min(max(math.Sqrt(e.lineBytes*hashCost*chunkHashBytes/(2*spoiltChunks*e.literalByteCost())), leastChunkBytes), mostChunkBytes))
 
 	var ours []byte
+	cells := make([]span, len(p.columns))
 	for theirs := range slices.Chunk(o.samples, o.sampleBytes()) {
 		row := slices.Index(p.keys, uint32((&message{rest: theirs}).hash(sampleKeyBytes)))
 		if row < 0 {
 			e.missing++
 			continue
 		}
-		ours = p.appendProbes(ours[:0], o, p.old.at(row), p.cellsOf(row))
+		p.split(cells, p.old.at(row))
+		ours = p.appendProbes(ours[:0], o, p.old.at(row), cells)
 		e.found = append(e.found, e.changes(ours, theirs[sampleKeyBytes:]))
 	}
 	return e
@@ -124,7 +128,7 @@ func (e *evidence) price(s strategy, covered []bool, hotCost float64) strategy {
 	const scriptCost = 4
 	// Half a row more than the samples show allows for what they miss.
 	cost, differing, mismatched := float64(e.missing)*e.rowCost, 0.5, 0.5+float64(e.missing)
-	leastRepair := hotCost + scriptCost + chunkHashBytes*e.lineBytes/float64(e.chunkBytes)
+	leastRepair := hotCost + scriptCost + e.hashCost*chunkHashBytes*e.lineBytes/float64(e.chunkBytes)
 	around := spoiltChunks * float64(e.chunkBytes) * e.literalByteCost()
 	repairs, saving := 0.0, (e.rowCost-leastRepair-2*around)/2
 	for _, changes := range e.found {
@@ -152,7 +156,7 @@ func (e *evidence) price(s strategy, covered []bool, hotCost float64) strategy {
 		s.chunkBytes, cost = e.chunkBytes, cost-saving*repairs/(repairs+0.5)
 	}
 	samples := float64(len(e.found) + e.missing)
-	s.rowCost = cost/samples + e.priceHashes(&s, differing/(samples+1), min(mismatched/(samples+1)+e.gone, 1))
+	s.rowCost = cost/samples + e.hashCost*e.priceHashes(&s, differing/(samples+1), min(mismatched/(samples+1)+e.gone, 1))
 	return s
 }
 

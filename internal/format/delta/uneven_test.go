@@ -34,7 +34,9 @@ func FuzzUnevenComparisons(f *testing.F) {
 		is, _ := s.Some()
 		for _, format := range formattest.Formats {
 			l := NewLayout(s.Table, format)
-			copied := l.NewBase(bytes.NewReader(slices.Concat(s.Table.Header(format), swapCells(s, l, was.Lines(format)))))
+			earlier := slices.Concat(s.Table.Header(format), swapCells(s, l, was.Lines(format)))
+			must.Equal(t, "wrong pieces from history", fetchFromHistory(l, earlier, is.Lines(format), 1+len(is.Rows)/2).spoilt, 0)
+			copied := l.NewBase(bytes.NewReader(earlier))
 			for lines := range slices.Chunk(is.Lines(format), 1+len(is.Rows)/3) {
 				piece := newPiece(l, lines)
 				ask := func(question []byte) []byte { return must.Get(piece.Reply(question)) }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
@@ -119,6 +121,24 @@ func TestPullTakesTheCopyThatItReplacesForItsBase(t *testing.T) {
 	if got := f.wireBytesOf(t, "-o", file, "--limit-rate", "6MB", "--no-base"); got < whole/2 {
 		t.Errorf("with --no-base it took %d bytes, where a whole copy takes %d", got, whole)
 	}
+}
+
+func TestPullUsesTheHistoryOfItsBasesSnapshot(t *testing.T) {
+	t.Parallel()
+	f, dir := newPullFixture(t), t.TempDir()+"/"
+	f.run(t, 0, "snapshots", "create", "monday", "--tables", "ledger")
+	f.run(t, 0, "pull", "ledger", "-o", dir+"old", "--snapshot", "monday")
+	if _, err := unix.Getxattr(dir+"old", "user.tidemark.copy", nil); err != nil {
+		t.Skip("this file system keeps no extended attributes")
+	}
+	f.change(t)
+	held := f.wireBytesOf(t, "-o", dir+"new", "--base", dir+"old")
+	wantFile(t, dir+"new", f.content())
+	f.run(t, 0, "snapshots", "delete", "monday")
+	if compared := f.wireBytesOf(t, "-o", dir+"new", "--base", dir+"old"); held > compared*3/4 {
+		t.Errorf("it took %d bytes while the snapshot was held, and %d afterwards", held, compared)
+	}
+	wantFile(t, dir+"new", f.content())
 }
 
 func TestPullWithABaseSurvivesItsOwnDeathAndANodes(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
@@ -54,9 +55,44 @@ func (w *workload) basePartner(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
+// historyPartner takes a copy of a named snapshot, and then a later one with that as its base. The snapshot is deleted during that download or after it.
+func (w *workload) historyPartner(ctx context.Context, rng *rand.Rand) {
+	for sleep(ctx, between(rng, 0, 2*time.Second)) {
+		name, call, ts, ok := w.createSnapshot()
+		if !ok {
+			return
+		}
+		x := anyExport(rng)
+		named := x
+		named.Named, named.NamedTS = &call.Span, ts
+		var first []byte
+		if d := w.create(named, name); d != nil {
+			first = w.pullWithClient(w.finish, d, 0, nil)
+			w.release(d, 0)
+		}
+		sleep(ctx, between(rng, 0, time.Second))
+		var deleting sync.WaitGroup
+		d, heldFor := w.create(x, ""), between(rng, 0, 500*time.Millisecond)
+		deleting.Go(func() {
+			sleep(ctx, heldFor)
+			w.remove("/v1/snapshots/" + name)
+		})
+		if d != nil {
+			w.pullSince(w.finish, d, 0, bytes.NewReader(first), ts)
+			w.release(d, 0)
+		}
+		deleting.Wait()
+	}
+}
+
 // pullWithClient downloads a whole export in one call, resting after each piece, and returns its bytes. No fault may make that call fail.
 // The base may be nil.
 func (w *workload) pullWithClient(ctx context.Context, d *download, rest time.Duration, base io.Reader) []byte {
+	return w.pullSince(ctx, d, rest, base, 0)
+}
+
+// pullSince is [workload.pullWithClient] for a base whose instant is known.
+func (w *workload) pullSince(ctx context.Context, d *download, rest time.Duration, base io.Reader, baseTS uint64) []byte {
 	c := w.newClient(patience)
 	defer c.Close()
 	var export client.Export
@@ -70,7 +106,8 @@ func (w *workload) pullWithClient(ctx context.Context, d *download, rest time.Du
 		out.next.How += "+base"
 	}
 	var copied bytes.Buffer
-	err := c.Download(ctx, export, io.MultiWriter(out, &copied), client.DownloadOptions{Base: base, Renew: client.NoRenewal}) // the record is of this export
+	options := client.DownloadOptions{Base: base, BaseTS: client.Timestamp(baseTS), Renew: client.NoRenewal} // the record is of this export
+	err := c.Download(ctx, export, io.MultiWriter(out, &copied), options)
 	if gone, ok := errors.AsType[*client.Error](err); ok && gone.Code == client.SnapshotExpired {
 		f := out.next
 		f.End, f.Status, f.Code, f.Reason, f.Message = w.record.Now(), http.StatusGone, string(gone.Code), string(gone.Reason), gone.Message

@@ -43,15 +43,21 @@ func (w *workload) slowPartner(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
+// createSnapshot takes a named snapshot of both tables.
+func (w *workload) createSnapshot() (name string, _ history.Call, ts uint64, ok bool) {
+	name = fmt.Sprint(w.tables[0], "_", w.serial.Add(1))
+	var snapshot struct {
+		TS uint64 `json:"snapshot_ts,string"`
+	}
+	body := fmt.Appendf(nil, `{"name":%q,"tables":[%q,%q],"lease_s":%g}`, name, w.tables[0], w.tables[1], longLease.Seconds())
+	call, ok := w.must(w.finish, request{method: http.MethodPost, path: "/v1/snapshots", body: body, into: &snapshot, pins: true})
+	return name, call, snapshot.TS, ok
+}
+
 // namedPartner exports both tables from a named snapshot, which it deletes before it downloads.
 func (w *workload) namedPartner(ctx context.Context, rng *rand.Rand) {
 	for ctx.Err() == nil {
-		name := fmt.Sprint(w.tables[0], "_", w.serial.Add(1))
-		var snapshot struct {
-			TS uint64 `json:"snapshot_ts,string"`
-		}
-		body := fmt.Appendf(nil, `{"name":%q,"tables":[%q,%q],"lease_s":%g}`, name, w.tables[0], w.tables[1], longLease.Seconds())
-		call, ok := w.must(w.finish, request{method: http.MethodPost, path: "/v1/snapshots", body: body, into: &snapshot, pins: true})
+		name, call, ts, ok := w.createSnapshot()
 		if !ok {
 			return
 		}
@@ -59,7 +65,7 @@ func (w *workload) namedPartner(ctx context.Context, rng *rand.Rand) {
 		for table := range w.tables {
 			sleep(ctx, between(rng, 0, 3*time.Second))
 			x := anyExport(rng)
-			x.Table, x.Named, x.NamedTS = table, &call.Span, snapshot.TS
+			x.Table, x.Named, x.NamedTS = table, &call.Span, ts
 			if d := w.create(x, name); d != nil {
 				downloads = append(downloads, d)
 			}

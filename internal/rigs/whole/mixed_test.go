@@ -27,6 +27,13 @@ type mixture struct {
 	granted            []modelColumn
 	snapshots, backups []modelInstant
 	commits            []modelCommit
+	last               map[*client.Client]lastCopy
+}
+
+// lastCopy is the base of a client's next download, whatever has become of the table or the grant since.
+type lastCopy struct {
+	text string
+	ts   client.Timestamp
 }
 
 type modelInstant struct {
@@ -46,7 +53,7 @@ const mixedTable = "mixture"
 func TestFeaturesInAnyOrderAgreeWithAModel(t *testing.T) {
 	eachSeed(t, Options{Storage: 3, Export: 1}, func(c *Cluster) {
 		c.Clients.Rest(true)
-		m := &mixture{Cluster: c, ctx: context.Background(), admin: c.connect(c.key), dir: t.TempDir()}
+		m := &mixture{last: map[*client.Client]lastCopy{}, Cluster: c, ctx: context.Background(), admin: c.connect(c.key), dir: t.TempDir()}
 		defer m.admin.Close()
 		defer c.Clients.BackingUp()()
 		c.check(m.admin.CreateTable(m.ctx, m.table.definition("beside")))
@@ -271,7 +278,9 @@ func (m *mixture) export(as *client.Client, req client.ExportRequest) (string, e
 		return "", err
 	}
 	var rows strings.Builder
-	err = errors.Join(as.Download(m.ctx, e, &rows, client.DownloadOptions{Renew: client.NoRenewal}), as.DeleteExport(m.ctx, e.ID))
+	options := client.DownloadOptions{Base: strings.NewReader(m.last[as].text), BaseTS: m.last[as].ts, Renew: client.NoRenewal}
+	err = errors.Join(as.Download(m.ctx, e, &rows, options), as.DeleteExport(m.ctx, e.ID))
+	m.last[as] = lastCopy{rows.String(), e.SnapshotTS}
 	return rows.String(), err
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"io"
+	"net/http"
 	"strconv"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -67,7 +68,10 @@ func (s *server) delta(c *call) error {
 		if length > 0 {
 			c.w.Header().Set(piece.ColumnsHeader, tag.String())
 		}
-		writeHead(c.w, &e, part, columnar)
+		// A piece takes three replies, so they do without the headers of a download.
+		c.w.Header().Set("Content-Type", "application/octet-stream")
+		c.w.Header().Set("Tidemark-Checksum", checksumText(e.Size))
+		c.w.WriteHeader(http.StatusOK)
 	})
 	announce := func(of piece.Tag, bytes int) { tag, length = of, bytes }
 	return s.endDownload(&e, body, file.SendDelta(ctx, body, part.start, part.end, exporterShown(c, &e), question, has, announce))

@@ -28,6 +28,8 @@ type SecondNight struct {
 	Megabits  float64          `json:"link_mbit"` // each way; 0 for no limit
 	RoundTrip time.Duration    `json:"round_trip_ns"`
 	Drops     int              `json:"drops"` // of each link, in each copy
+	// Held keeps the first night's snapshot, so that the nodes can tell the changes from their history.
+	Held bool `json:"held"`
 	// IfQuicker has partners use their copy as pull does when nobody has named one.
 	IfQuicker bool `json:"if_quicker"`
 }
@@ -55,6 +57,7 @@ type secondRun struct {
 	name     string // of its table, and the start of its other names
 	keys     []client.Key
 	earlier  []byte // the first night's copy, which stands for a file that each partner has
+	heldTS   client.Timestamp
 	wantHash xxh3.Uint128
 }
 
@@ -121,6 +124,13 @@ func (r *secondRun) prepare(ctx context.Context) (textBytes int64, err error) {
 	if err := r.commit(ctx, first); err != nil {
 		return 0, err
 	}
+	if r.Held {
+		held, err := r.admin.CreateSnapshot(ctx, client.SnapshotRequest{Name: r.name + "-held", Tables: []string{r.name}})
+		if err != nil {
+			return 0, err
+		}
+		r.heldTS = held.SnapshotTS
+	}
 	r.env.Logf("writing %d rows", len(day))
 	if err := r.commit(ctx, day); err != nil {
 		return 0, err
@@ -151,7 +161,9 @@ func (r *secondRun) cleanUp(ctx context.Context) {
 	for _, key := range r.keys {
 		err = cmp.Or(err, r.admin.DeleteKey(ctx, key.Name))
 	}
-	_ = r.admin.DeleteSnapshot(ctx, r.name) // the run may have failed before it
+	for _, name := range []string{r.name, r.name + "-held"} {
+		_ = r.admin.DeleteSnapshot(ctx, name) // the run may not have made it
+	}
 	if err = cmp.Or(err, r.admin.DeleteTable(ctx, r.name)); err != nil {
 		r.env.Logf("%s was not cleaned up: %v", r.name, err)
 	}
@@ -194,7 +206,7 @@ func (r *secondRun) pull(ctx context.Context, cfg client.Config, link *link, wit
 	options, expected := client.DownloadOptions{Idle: partnerPatience, Renew: client.NoRenewal, BaseIfQuicker: r.IfQuicker}, float64(export.Bytes)/ledgerRatio
 	if withBase {
 		const saving = 6 // which is used only to decide where the link drops
-		options.Base, expected = bytes.NewReader(r.earlier), expected/saving
+		options.Base, options.BaseTS, expected = bytes.NewReader(r.earlier), r.heldTS, expected/saving
 	}
 	var cuts []int64
 	for i := range r.Drops {

@@ -40,6 +40,7 @@ It checks every copy, and reports the longest wait and the bytes in both directi
 	f.Float64Var(&n.Megabits, "link-mbit", 50, "each partner's link speed in Mbit/s, each way; 0 for no limit")
 	f.DurationVar(&n.RoundTrip, "link-round-trip", 0, "what each partner's link adds to a round trip")
 	f.IntVar(&n.Drops, "drops", 0, "times that a link drops during a copy")
+	f.BoolVar(&n.Held, "held", false, "the cluster holds the first night's snapshot through the day")
 	f.BoolVar(&n.IfQuicker, "if-quicker", false, "partners fetch whole pieces while those are quicker, as pull does without --base")
 	f.IntVar(&s.dev.Nodes, "dev", 0, "start a local cluster of `N` storage nodes, rather than use --url")
 	for _, name := range []string{"export-nodes", "dir", "port", "tls", "node-binary", "storage-cpus", "export-cpus"} {

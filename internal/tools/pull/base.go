@@ -13,6 +13,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/parquetfile"
 )
@@ -61,6 +62,16 @@ func OpenBase(ctx context.Context, path string, format base.Format) (io.ReadClos
 		return nil, errors.Join(err, f.Close())
 	}
 	return closing{decoder, func() error { decoder.Close(); return f.Close() }}, nil
+}
+
+// instantOfBase returns the instant that an earlier copy is labelled with, or zero. It is only a hint, so the copy is not checked against its label.
+func instantOfBase(path string) client.Timestamp {
+	entries, _ := listFolder(path) // a file has none
+	if files := parquetFilesAmong(path, entries); len(files) > 0 {
+		path = files[0]
+	}
+	label, _ := labelOf(path)
+	return label.SnapshotTS
 }
 
 // BaseIn returns the path of a job's earlier copy in a folder: the file that the job would write there, or else the table's parts.

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrytide/tidemark/client"
 )
 
 // A copy's text names its columns, but not its primary key. That is in an extended attribute, which follows the file when it is renamed.
@@ -15,12 +17,14 @@ const labelXattr = "user.tidemark.copy"
 type copyLabel struct {
 	Content    fingerprint `json:"content"` // the attribute would outlast other bytes being written to the file
 	PrimaryKey []string    `json:"primary_key"`
+	// SnapshotTS lets the cluster tell the changes since this copy from its history. Release 0.5 wrote none.
+	SnapshotTS client.Timestamp `json:"snapshot_ts,string,omitempty"`
 }
 
 // label marks the run's part file, if that is a copy and its file system allows it.
 func (r *run) label(file finished) {
 	if e := r.state.Export; e != nil && e.Schema != nil && e.Since == "" {
-		if text, err := json.Marshal(copyLabel{file.Content, e.Schema.PrimaryKey}); err == nil {
+		if text, err := json.Marshal(copyLabel{file.Content, e.Schema.PrimaryKey, e.SnapshotTS}); err == nil {
 			_ = unix.Setxattr(r.paths.part, labelXattr, text, 0)
 		}
 	}

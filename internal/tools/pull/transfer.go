@@ -65,6 +65,9 @@ func (t *transfer) run(ctx context.Context, store func(p *client.Received, hashS
 		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idleLimit(t.Request), WireBytes: t.wire, Zstd: t.takesFrames,
 		Base: earlier, BaseIfQuicker: t.BaseIfQuicker, Renew: client.NoRenewal,
 	}
+	if earlier != nil {
+		options.BaseTS = instantOfBase(t.Base)
+	}
 	if t.renew != nil {
 		options.Renew = func(ctx context.Context, ended client.Export, cause error) (client.Export, error) {
 			stopConfirming()
