@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
+	"github.com/quarrytide/tidemark/internal/export/supply"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -48,7 +49,7 @@ type File struct {
 type Piece struct {
 	Offset int64
 	Size   base.Size
-	Home   meta.Node // serves it without a second hop
+	Sender meta.Node // is best asked for it; zero if no node is known
 }
 
 // filePiece is an extent with its place in a file. The header is a piece with no rows.
@@ -132,6 +133,7 @@ func (f *File) Pieces(ctx context.Context, offset int64) ([]Piece, error) {
 	defer w.close()
 	f.expectSections(w.ctx, offset)
 	var list []Piece
+	senders := f.service.supplier.Senders()
 	for sections := 0; offset < f.Size() && len(list) < listedPieces && sections < listedSections; {
 		if len(list)%piecesPerSlice == 0 {
 			if err := f.service.pacer.Wait(w.ctx, pace.Inspecting, piece.SliceBytes); err != nil {
@@ -150,7 +152,7 @@ func (f *File) Pieces(ctx context.Context, offset int64) ([]Piece, error) {
 		} else if locate(0) != nil {
 			break // if the error persists, the client gets it when it asks for the rest
 		}
-		list = append(list, f.describe(p))
+		list = append(list, f.describe(p, senders))
 		offset = p.end
 		if offset < f.Size() && f.startsCostlySection(w.ctx, offset) {
 			sections++
@@ -178,12 +180,12 @@ func (f *File) startsCostlySection(ctx context.Context, offset int64) bool {
 	return err == nil && start == offset && (f.id.Recipe == "" || sections.Extent(i).Totals.In[base.NDJSON].Bytes > piece.MaxBytes)
 }
 
-func (f *File) describe(p filePiece) Piece {
+func (f *File) describe(p filePiece, senders supply.Senders) Piece {
 	size := p.Totals.In[f.id.format]
 	if p.isHeader() {
 		size = base.Size{Bytes: p.end, Checksum: schema.Checksum(f.header)}
 	}
-	return Piece{Offset: p.start, Size: size, Home: f.service.supplier.Home(piece.ID{Span: p.Span, Recipe: f.id.Recipe})}
+	return Piece{Offset: p.start, Size: size, Sender: senders.Of(piece.ID{Span: p.Span, Recipe: f.id.Recipe})}
 }
 
 // pieceAt returns the piece that holds an offset below the file's size.

@@ -45,7 +45,7 @@ func TestStorageNodesTakeOverFromAPacedExportNodeWhoseDiskIsFull(t *testing.T) {
 			t.Helper()
 			file := open(t, through, e)
 			must.Equal(t, "the bytes are right", bytes.Equal(must.Get(read(t, file, from, from+100, false)), want[from:from+100]), true)
-			return must.Get(file.Pieces(t.Context(), from))[0].Home.ID
+			return must.Get(file.Pieces(t.Context(), from))[0].Sender.ID
 		}
 		exporter.SetCacheLimit(0)
 		must.Equal(t, "the home while the disk is full", homeAfterReading(storage, 0), storage.Self())

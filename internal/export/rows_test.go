@@ -81,7 +81,7 @@ func TestPiecesTileTheFile(t *testing.T) {
 					t.Fatalf("at %d: %+v", offset, p)
 				}
 				offset += p.Size.Bytes
-				homes[p.Home.ID] = true
+				homes[p.Sender.ID] = true
 			}
 		}
 		if len(homes) != 3 || scanned(c) > 0 {

@@ -208,7 +208,7 @@ func TestASlicesPiecesShowNothingOfTheRestOfTheTable(t *testing.T) {
 			f, list := open(t, c.Nodes[0], prepare(t, c, between("id", 1000, 50_000))), ""
 			pieces := must.Get(f.Pieces(t.Context(), 0))
 			for _, p := range pieces {
-				list += fmt.Sprintln(p.Offset, p.Size, p.Home.ID)
+				list += fmt.Sprintln(p.Offset, p.Size, p.Sender.ID)
 			}
 			lists = append(lists, list)
 			if len(pieces) < 2 {

@@ -32,6 +32,7 @@ var errOvertaken = errors.New("the range's other observer is far less busy")
 type awaited struct {
 	mu   sync.Mutex
 	from map[base.NodeID]*list.List // of the times at which they began, the earliest first
+	past map[base.NodeID]backlog
 
 	overtakenAt sync.Map // base.NodeID to time.Time
 }
@@ -39,7 +40,7 @@ type awaited struct {
 // at returns a node's requests. The caller holds a.mu.
 func (a *awaited) at(node base.NodeID) *list.List {
 	if a.from == nil {
-		a.from = map[base.NodeID]*list.List{}
+		a.from, a.past = map[base.NodeID]*list.List{}, map[base.NodeID]backlog{}
 	}
 	if a.from[node] == nil {
 		a.from[node] = list.New()
@@ -51,12 +52,32 @@ func (a *awaited) at(node base.NodeID) *list.List {
 func (a *awaited) begin(node base.NodeID) (end func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.settle(node, time.Now())
 	request := a.at(node).PushBack(time.Now())
 	return func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
+		a.settle(node, time.Now())
 		a.at(node).Remove(request)
 	}
+}
+
+// settle brings a node's backlog up to date, before its count of requests changes. The caller holds a.mu.
+func (a *awaited) settle(node base.NodeID, now time.Time) {
+	requests := a.at(node).Len()
+	a.past[node] = a.past[node].after(requests, now)
+}
+
+// backlogs returns how many requests have lately been awaited from each of some nodes, in the mean.
+func (a *awaited) backlogs(nodes []meta.Node) map[base.NodeID]float64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	means, now := make(map[base.NodeID]float64, len(nodes)), time.Now()
+	for _, n := range nodes {
+		a.settle(n.ID, now)
+		means[n.ID] = a.past[n.ID].mean
+	}
+	return means
 }
 
 // sort puts the nodes with the fewest awaited requests first, and keeps the order of equals.

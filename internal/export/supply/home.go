@@ -16,10 +16,17 @@ import (
 // Home returns the node that caches a piece, at every instant and in every form. Rendezvous hashing moves only the
 // pieces of a node that comes or goes, and if two nodes disagree for a moment, that costs only an extra scan.
 func (s *Supplier) Home(id piece.ID) meta.Node {
-	unfit := func(n meta.Node) bool { return s.peers.suspects(n) || n.ID == s.source.Self() && s.isCramped() }
-	home := Choose(slices.DeleteFunc(slices.Clone(s.source.LiveNodes()), unfit), string(id.Recipe)+string(id.Span.Start))
+	home := Choose(s.fitNodes(), homeName(id))
 	home.ID = cmp.Or(home.ID, s.source.Self())
 	return home
+}
+
+func homeName(id piece.ID) string { return string(id.Recipe) + string(id.Span.Start) }
+
+// fitNodes returns the live nodes that this one has no reason to avoid.
+func (s *Supplier) fitNodes() []meta.Node {
+	unfit := func(n meta.Node) bool { return s.peers.suspects(n) || n.ID == s.source.Self() && s.isCramped() }
+	return slices.DeleteFunc(slices.Clone(s.source.LiveNodes()), unfit)
 }
 
 // isCramped reports whether this is an export node that has no room for a cache, and shares cores with live traffic.

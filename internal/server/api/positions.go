@@ -65,7 +65,7 @@ func (s *server) listPieces(c *call) error {
 	}
 	list := make([]client.Piece, len(pieces))
 	for i, p := range pieces {
-		node := cmp.Or(p.Home.PartnerURL(), partnerURL(c.view, s.Cluster.Self()))
+		node := cmp.Or(p.Sender.PartnerURL(), partnerURL(c.view, s.Cluster.Self()))
 		list[i] = client.Piece{Offset: p.Offset, Bytes: p.Size.Bytes, Checksum: checksumText(p.Size), Node: node}
 	}
 	c.key = cmp.Or(c.key, ownerOf(&e))
