@@ -167,3 +167,17 @@ func (s *Scanner) quoted() (text []byte, err error) {
 	}
 	return s.unquoted[had:], nil
 }
+
+// AppendChangedColumns appends the positions of the columns in which two lines of an NDJSON export differ. It parses no value, and trusts both lines.
+func (t *Table) AppendChangedColumns(dst []int, was, now []byte) []int {
+	for i := 0; i < len(t.columns) && !bytes.Equal(was, now); i++ {
+		was, now = was[len(t.columns[i].prefix):], now[len(t.columns[i].prefix):]
+		old := was[:documentLen(was)]
+		n := len(old)
+		if !bytes.HasPrefix(now, was[:n+1]) { // with what ends the value
+			dst, n = append(dst, i), documentLen(now)
+		}
+		was, now = was[len(old):], now[n:]
+	}
+	return dst
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -32,7 +33,7 @@ func eachChange(table, changes *schema.Table, format base.Format, earlier, later
 	was, now := newCursor(table, changes, format, earlier), newCursor(table, changes, format, later)
 	now.trusted = true
 	var change schema.Row
-	return merge(was, now, func(order int) error {
+	return merge(was, now, nil, func(order int) error {
 		if order < 0 {
 			change = was.appendDeletion(change[:0])
 		} else {
@@ -43,35 +44,45 @@ func eachChange(table, changes *schema.Table, format base.Format, earlier, later
 }
 
 // EachChangedLine yields, in key order, the lines that differ between two NDJSON copies that both have a table's present columns.
-// was is nil for a row that is new, and now for one that has gone. They are valid only during the call.
-func EachChangedLine(table *schema.Table, earlier, later io.Reader, yield func(was, now []byte) error) error {
+// was is nil for a row that is new, and now for one that has gone. For any other, columns has the positions that differ. All are valid only during the call.
+func EachChangedLine(table *schema.Table, earlier, later io.Reader, yield func(was, now []byte, columns []int) error) error {
 	was, now := newCursor(table, nil, base.NDJSON, copyText{"the earlier copy", earlier}), newCursor(table, nil, base.NDJSON, copyText{"the later copy", later})
 	was.trusted, now.trusted = true, true
-	return merge(was, now, func(order int) error {
+	var columns []int
+	all := table.Definition().Columns
+	updated := func() bool {
+		columns = table.AppendChangedColumns(columns[:0], was.line, now.line)
+		return !slices.ContainsFunc(columns, func(i int) bool { return table.InKey(all[i].Name) })
+	}
+	return merge(was, now, updated, func(order int) error {
 		switch {
 		case order < 0:
-			return yield(was.line, nil)
+			return yield(was.line, nil, nil)
 		case order > 0:
-			return yield(nil, now.line)
+			return yield(nil, now.line, nil)
 		}
-		return yield(was.line, now.line)
+		return yield(was.line, now.line, columns)
 	})
 }
 
 // merge steps through two copies, and calls differ where the present row is only in the earlier (-1), only in the later (1), or has changed (0).
-func merge(was, now *cursor, differ func(order int) error) error {
+// updated may be nil. It is asked about two unequal lines, and saves parsing them if it knows that they have one key.
+func merge(was, now *cursor, updated func() bool, differ func(order int) error) error {
 	for was.err == nil && now.err == nil && (was.line != nil || now.line != nil) {
-		order := 0
-		if was.otherHeader || !bytes.Equal(was.line, now.line) {
+		order, differs := 0, true
+		switch {
+		case !was.otherHeader && bytes.Equal(was.line, now.line):
+			differs = false
+		case updated == nil || was.line == nil || now.line == nil || !updated():
 			order = was.compare(now)
 			if order < 0 && was.err == nil {
 				was.checkOrder() // any other row has its place from the later copy
 			}
-			differs := was.err == nil && now.err == nil && (order != 0 || !was.hasValuesOf(now))
-			if differs && now.err == nil {
-				if err := differ(order); err != nil {
-					return err
-				}
+			differs = was.err == nil && now.err == nil && (order != 0 || !was.hasValuesOf(now))
+		}
+		if differs && now.err == nil {
+			if err := differ(order); err != nil {
+				return err
 			}
 		}
 		if order <= 0 {

@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/quarrytide/tidemark/internal/tools/mirror"
+	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
 
 // Options say how a database is written.
@@ -38,7 +39,8 @@ type Target struct {
 	backend backend // the last that served this run
 	schema  string
 	held    mirror.Copy
-	workDir string // ends with a slash
+	workDir string      // ends with a slash
+	claim   *pull.Claim // of that folder
 }
 
 // New returns the target for a URL, as libpq takes it. It opens nothing yet.
@@ -59,7 +61,7 @@ func (t *Target) Open(ctx context.Context) (_ mirror.Copy, memo mirror.Memo, err
 		t.held, memo, err = t.loadState(ctx)
 	}
 	if err == nil {
-		t.workDir, err = workDirOf(t.config, t.schema)
+		err = t.claimWorkDir()
 	}
 	if err != nil {
 		return mirror.Copy{}, memo, errors.Join(t.explain(err), t.Close())
@@ -94,6 +96,10 @@ func (t *Target) Settle(context.Context) (env []string, _ error) {
 
 // Close implements [mirror.Target]. The server undoes whatever is unfinished.
 func (t *Target) Close() error {
+	if t.claim != nil {
+		t.claim.Release()
+		t.claim = nil
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	_ = t.conn.Close(ctx) // the connection may be broken

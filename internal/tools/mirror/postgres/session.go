@@ -41,8 +41,8 @@ const (
 var (
 	// passingCodes are of broken connections, deadlocks, too many connections, and a server that is stopping or starting.
 	passingCodes = []string{"08", "40", "53300", "57P01", "57P02", "57P03", "57P05"}
-	// unfitCodes are of values, constraints, dependent objects, privileges, limits and triggers.
-	unfitCodes = []string{"0A", "22", "23", "27", "2B", "42", "54", "P0"}
+	// unfitCodes are of values, constraints, dependent objects, privileges, limits, replica identities and triggers.
+	unfitCodes = []string{"0A", "22", "23", "27", "2B", "42", "54", "55000", "P0"}
 )
 
 func hasCode(err error, codes ...string) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/quarrytide/tidemark/internal/tools/mirror"
+	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
 
 // A sync keeps two tables of its own beside the copies, so that they share transactions, dumps and restores.
@@ -81,6 +82,17 @@ func (t *Target) record(ctx context.Context, c mirror.Copy, plans []*plan) error
 		}
 	}
 	return t.store(ctx, "copy", c)
+}
+
+// claimWorkDir keeps this run from the files of one that has lost its connection, and so its lock, and has yet to notice.
+func (t *Target) claimWorkDir() (err error) {
+	if t.workDir, err = workDirOf(t.config, t.schema); err == nil {
+		t.claim, err = pull.ClaimFile(t.workDir + "claim")
+	}
+	if err == nil && t.claim == nil {
+		return fmt.Errorf("%w, and has its files in %s", mirror.ErrInUse, t.workDir)
+	}
+	return err
 }
 
 // workDirOf makes the private folder in which a target's unfinished downloads outlast a kill.

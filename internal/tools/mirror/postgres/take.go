@@ -30,7 +30,10 @@ type work struct {
 }
 
 // changes has the lines that turn a base into an export.
-type changes struct{ deleted, updated, inserted lines }
+type changes struct {
+	deleted, updated, inserted lines
+	differs                    []bool // by column, in any updated row
+}
 
 // lines is a file of NDJSON.
 type lines struct {
@@ -179,7 +182,7 @@ func (t *Target) fetch(ctx context.Context, order *mirror.Order, works []*work) 
 
 // compare writes the changes from the base to the export.
 func (w *work) compare(ctx context.Context) (_ *changes, err error) {
-	c := &changes{lines{path: w.files + "deleted"}, lines{path: w.files + "updated"}, lines{path: w.files + "inserted"}}
+	c := &changes{lines{path: w.files + "deleted"}, lines{path: w.files + "updated"}, lines{path: w.files + "inserted"}, make([]bool, len(w.def.Columns))}
 	out := map[*lines]*bufio.Writer{}
 	for _, l := range []*lines{&c.deleted, &c.updated, &c.inserted} {
 		file, err := os.Create(l.path)
@@ -199,7 +202,10 @@ func (w *work) compare(ctx context.Context) (_ *changes, err error) {
 		return nil, err
 	}
 	defer later.Close()
-	err = pull.EachChangedLine(w.table, base.ContextReader(ctx, earlier), base.ContextReader(ctx, later), func(was, now []byte) error {
+	err = pull.EachChangedLine(w.table, base.ContextReader(ctx, earlier), base.ContextReader(ctx, later), func(was, now []byte, columns []int) error {
+		for _, i := range columns {
+			c.differs[i] = true
+		}
 		to, line := &c.updated, now
 		if was == nil {
 			to = &c.inserted

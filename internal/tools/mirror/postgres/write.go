@@ -30,11 +30,16 @@ func (t *Target) write(ctx context.Context, w *work) error {
 	}
 	key := w.keyColumns()
 	sameKey := w.list(key, "t.%[1]s = c.%[1]s", " AND ")
-	others := slices.DeleteFunc(slices.Clone(all), func(c schema.Column) bool { return indexOf(key, c.Name) >= 0 })
+	var changed []schema.Column
+	for i, differs := range w.changes.differs {
+		if differs {
+			changed = append(changed, all[i])
+		}
+	}
 	err := t.apply(ctx, w, w.changes.deleted, key, fmt.Sprintf("DELETE FROM %s t USING %s c WHERE %s", w.relation, scratchTable, sameKey))
 	if err == nil {
-		set := w.list(others, "%[1]s = c.%[1]s", ", ")
-		err = t.apply(ctx, w, w.changes.updated, all, fmt.Sprintf("UPDATE %s t SET %s FROM %s c WHERE %s", w.relation, set, scratchTable, sameKey))
+		set := w.list(changed, "%[1]s = c.%[1]s", ", ")
+		err = t.apply(ctx, w, w.changes.updated, slices.Concat(key, changed), fmt.Sprintf("UPDATE %s t SET %s FROM %s c WHERE %s", w.relation, set, scratchTable, sameKey))
 	}
 	if err == nil && w.changes.inserted.rows > 0 {
 		err = t.copyIn(ctx, w, w.changes.inserted.path, all, w.relation, "")
