@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -142,33 +141,22 @@ type holding struct {
 	report  ranges.Report
 	live    map[base.Timestamp]bool // the pins that it still has a use for
 	applied map[key]int             // how many writes each row has had
-	kept    map[key][]oldVersion    // nil if the rows are wide, since their records are not whole versions
-}
-
-type oldVersion struct {
-	ts   base.Timestamp
-	line string
+	kept    map[key][]oldRecord
 }
 
 func (w *world) holdingOf(g *group) holding {
-	h := holding{g.span(), g.witness.asRange().Report(), map[base.Timestamp]bool{}, map[key]int{}, map[key][]oldVersion{}}
+	h := holding{g.span(), g.witness.asRange().Report(), map[base.Timestamp]bool{}, map[key]int{}, map[key][]oldRecord{}}
 	for _, pin := range h.report.Pins {
 		h.live[pin.TS] = !w.meta().Catalog.Released(pin.TS, h.span)
 	}
 	stored := w.truth.keys(statemachine.HistorySpace, statemachine.HistorySpace+"\xff")
 	for _, k := range w.keys {
 		h.applied[k] = len(w.history.writes[k.encoded])
-		if w.padding > 0 {
-			h.kept = nil
-			continue
-		}
 		for _, storeKey := range stored {
 			if h.span.Contains(k.encoded) && strings.HasSuffix(storeKey, string(k.encoded)) {
-				old := decode(w.truth.records[storeKey])
-				h.kept[k] = append(h.kept[k], oldVersion{old.TS, ndjson(old.Row)})
+				h.kept[k] = append(h.kept[k], decodeOld(storeKey, w.truth.records[storeKey]))
 			}
 		}
-		slices.SortFunc(h.kept[k], func(a, b oldVersion) int { return cmp.Compare(a.ts, b.ts) })
 	}
 	return h
 }
@@ -188,10 +176,10 @@ func (h holding) check(m model, sum *figures) {
 				seers[i] = append(seers[i], pin.TS)
 			}
 		}
-		var want []oldVersion
+		var want []base.Timestamp
 		for _, i := range slices.Sorted(maps.Keys(seers)) {
 			line := m.versions[k][i].row.line(base.NDJSON)
-			want, sum.all = append(want, oldVersion{m.versions[k][i].ts, line}), sum.all+int64(len(line))
+			want, sum.all = append(want, m.versions[k][i].ts), sum.all+int64(len(line))
 			for _, ts := range seers[i] {
 				if h.live[ts] {
 					sum.held[ts] += int64(len(line))
@@ -201,9 +189,10 @@ func (h holding) check(m model, sum *figures) {
 				sum.alone[seers[i][0]] += int64(len(line))
 			}
 		}
-		if h.kept != nil && !slices.Equal(h.kept[k], want) {
-			failf("the history of %s is %v, not %v", k, h.kept[k], want)
+		if kept := versionsIn(h.kept[k]); !slices.Equal(kept, want) {
+			failf("the history of %s has the versions %v, not %v", k, kept, want)
 		}
+		h.checkCells(m, k)
 	}
 }
 
