@@ -54,3 +54,21 @@ func (t *Table) AppendSplice(dst []byte, old, row Row, mostBytes int) (_ []byte,
 	}
 	return script.Script(), true
 }
+
+// SpliceCells applies a script of [Table.AppendSplice], or several that were composed, to another row than it was made from.
+// The cells that it replaces may have any length there. If those that it keeps have other lengths, it returns no row of the table, or panics.
+func (t *Table) SpliceCells(old Row, script []byte) (row Row) {
+	place, rest := 0, []byte(old)
+	for kept, text := range splice.Insertions(script) {
+		for end := len(row) + kept; len(row) < end && len(rest) > 0; place++ {
+			var cell []byte
+			cell, rest = t.CutCell(place, rest)
+			row = append(row, cell...)
+		}
+		for row = append(row, text...); len(text) > 0; place++ {
+			_, text = t.CutCell(place, text)
+			_, rest = t.CutCell(place, rest)
+		}
+	}
+	return append(row, rest...)
+}

@@ -7,6 +7,7 @@ package splice
 import (
 	"encoding/binary"
 	"errors"
+	"iter"
 )
 
 // ErrInvalid means that some bytes are no script, or that it needs a longer source.
@@ -131,6 +132,28 @@ func Apply(dst, source, script []byte) ([]byte, error) {
 		script = rest
 	}
 	return append(dst, source...), nil
+}
+
+// Insertions yields each text that a script inserts, and how many bytes it has kept since the last. It stops at a malformed step.
+func Insertions(script []byte) iter.Seq2[int, []byte] {
+	return func(yield func(kept int, text []byte) bool) {
+		for kept, rest := 0, script; len(rest) > 0; {
+			s, after, err := cutStep(rest)
+			if err != nil {
+				return
+			}
+			rest = after
+			switch s.kind {
+			case keep:
+				kept += s.length
+			case insert:
+				if !yield(kept, s.text) {
+					return
+				}
+				kept = 0
+			}
+		}
+	}
 }
 
 // Compose appends a script that does what first and then second do. It has no text of the first that the second drops.

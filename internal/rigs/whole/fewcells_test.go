@@ -23,7 +23,8 @@ import (
 // cards is a table of wide rows, of which each write changes only a few cells. A row's versions can be found in blocks by their random texts.
 type cards struct {
 	*Cluster
-	rows []card
+	rows     []card
+	tagWords int
 }
 
 type card struct {
@@ -42,7 +43,7 @@ func (c *Cluster) randomText(words int) string {
 }
 
 func newCards(c *Cluster, rows int) *cards {
-	t := &cards{Cluster: c}
+	t := &cards{Cluster: c, tagWords: 16}
 	c.change(http.MethodPost, "/v1/tables", `{"name":"cards","primary_key":["id"],"columns":[{"name":"id","type":"int64"},`+
 		`{"name":"n","type":"int64"},{"name":"memo","type":"string"},{"name":"tag","type":"string"}]}`, nil)
 	for id := range rows {
@@ -57,7 +58,7 @@ func (t *cards) retag() {
 	var ops []string
 	for i := range t.rows {
 		row := &t.rows[i]
-		row.Tag = t.randomText(16)
+		row.Tag = t.randomText(t.tagWords)
 		ops = append(ops, fmt.Sprintf(`{"op":"put","table":"cards","row":{"id":%d,"n":%d,"memo":%q,"tag":%q}}`, row.ID, row.N, row.Memo, row.Tag))
 	}
 	t.change(http.MethodPost, "/v1/txn", `{"ops":[`+strings.Join(ops, ",")+`]}`, nil)
@@ -195,14 +196,25 @@ func TestADroppedValueLeavesTheDiskThoughLaterWritesChangedOnlyIt(t *testing.T) 
 	})
 }
 
-// breakRow leaves a stopped machine with a row whose last patch has a wrong base, although all of its blocks are sound.
-func (t *cards) breakRow(m *Machine, id int) {
+// editStore writes to a stopped machine's store.
+func editStore(m *Machine, edit func(*store.Buffer)) {
 	m.EditDisk(func(fs vfs.FS) {
 		db := must.Get(store.Open(store.Config{
 			FS: fs, Dir: fs.PathJoin(Dir, "data", "store"), CacheBytes: 8 << 20, Version: func() base.Version { return base.LatestVersion },
 			Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
 		}))
-		b, anyRows := db.NewBuffer(), must.Get(schema.Compile(schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{{Name: "id", Type: schema.Int64}}}))
+		b := db.NewBuffer()
+		edit(b)
+		b.Commit()
+		db.Flush()
+		must.Do(db.Close())
+	})
+}
+
+// breakRow leaves a stopped machine with a row whose last patch has a wrong base, although all of its blocks are sound.
+func (t *cards) breakRow(m *Machine, id int) {
+	editStore(m, func(b *store.Buffer) {
+		anyRows := must.Get(schema.Compile(schema.Definition{Name: "t", PrimaryKey: []string{"id"}, Columns: []schema.Column{{Name: "id", Type: schema.Int64}}}))
 		key, record, memo := "", []byte(nil), []byte(t.rows[id].Memo)
 		b.Scan(statemachine.RowSpace, statemachine.RowSpace+"\xff", func(found, value []byte) bool {
 			if bytes.Contains(value, memo) {
@@ -215,9 +227,6 @@ func (t *cards) breakRow(m *Machine, id int) {
 		head, _, _ := bytes.Cut(record, memo)
 		row := record[len(head):]
 		b.Patch(key, record, statemachine.Change{Table: anyRows, Base: base.Timestamp(binary.BigEndian.Uint64(record)), Old: row, New: row})
-		b.Commit()
-		db.Flush()
-		must.Do(db.Close())
 	})
 }
 
@@ -269,6 +278,37 @@ func TestARowIsMendedFromOneReplicasBaseAndAnothersPatch(t *testing.T) {
 			m.Stop()
 		}
 		table.spoil(c.Storage[0], table.rows[30].Memo)
+		table.spoil(c.Storage[1], table.rows[30].Tag)
+		table.mustHeal()
+	})
+}
+
+// The only base that is left is older than that of the only patch, and its tag has another length.
+func TestARowIsMendedFromAnOlderBaseWhoseCellsHaveOtherLengths(t *testing.T) {
+	eachSeed(t, Options{Storage: 2}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		table := newCards(c, 60)
+		table.flush()
+		table.tagWords++
+		table.retag()
+		second := table.rows[30]
+		table.flush()
+		c.Storage[0].Stop()
+		editStore(c.Storage[0], func(b *store.Buffer) { // as a compaction would
+			b.Scan(statemachine.RowSpace, statemachine.RowSpace+"\xff", func(key, value []byte) bool {
+				b.Set(string(key), bytes.Clone(value))
+				return true
+			})
+		})
+		c.Storage[0].Start()
+		c.AwaitWhole()
+		table.retag()
+		time.Sleep(time.Second)
+		for _, m := range c.Storage {
+			m.Stop()
+		}
+		table.spoil(c.Storage[0], second.Memo)
+		table.spoil(c.Storage[1], second.Tag)
 		table.spoil(c.Storage[1], table.rows[30].Tag)
 		table.mustHeal()
 	})

@@ -24,6 +24,9 @@ func (r *Range) Audits(in statemachine.Interval) (audits []statemachine.Audit) {
 				audits[i].Proves = func(versions iter.Seq[[]byte]) bool {
 					return audits[i].Passes(versions) && sumOfVersions(versions) == s.Versions
 				}
+				audits[i].Splice = func(earlier, script []byte) []byte {
+					return r.columns.At(now).SpliceCells(decodeVersion(earlier).Row, script)
+				}
 			}
 		}
 	}

@@ -42,6 +42,8 @@ type Audit struct {
 	Passes func(values iter.Seq[[]byte]) bool
 	// Proves, unless it is nil, covers all that a record has. So it also passes no guess at one that is wrong.
 	Proves func(values iter.Seq[[]byte]) bool
+	// Splice comes with Proves. It guesses the row that a patch's script makes from any earlier record, and may panic if that does not suit.
+	Splice func(earlier, script []byte) (row []byte)
 	// Bound says that only the most that there can be is known, so that the right records may not pass.
 	Bound bool
 }

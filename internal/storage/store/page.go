@@ -32,7 +32,7 @@ type Page struct {
 	// Shadowed is not set by [Buffer.Page]; see [Buffer.Shadowed].
 	Shadowed []string
 
-	// Patches has some for each row whose base cannot be read. Each makes its last version, if [TryPatch] is given a suitable earlier one.
+	// Patches has some for each row whose base cannot be read. Each makes its last version from a suitable earlier one: see [TryPatch].
 	Patches map[string][][]byte
 
 	seqs map[string]pebble.SeqNum // of the records and deletions that were read from the files

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -94,25 +95,7 @@ func appendComposed(dst, first, second []byte) (_ []byte, ok bool) {
 // appendPatched appends the record that a patch makes. It reports false unless that has just the bytes from which the patch was made.
 func appendPatched(dst, base, encoded []byte) (_ []byte, ok bool) {
 	p, ok := decodePatch(encoded)
-	if !ok || !isWhole(base) || p.base != nameOf(base) {
-		return dst, false
-	}
-	return p.apply(dst, base)
-}
-
-// TryPatch returns the record that another replica's patch makes, or nil. Replicas flush at different times, so it takes
-// any earlier version as the base. That serves if the cells which the patch replaces are as long, and the others are the same.
-func TryPatch(earlier, encoded []byte) []byte {
-	p, ok := decodePatch(encoded)
-	if !ok {
-		return nil
-	}
-	record, _ := p.apply(nil, earlier)
-	return record
-}
-
-func (p *patch) apply(dst, base []byte) (_ []byte, ok bool) {
-	if p.baseRowBytes > len(base)-timestampBytes {
+	if !ok || !isWhole(base) || p.base != nameOf(base) || p.baseRowBytes > len(base)-timestampBytes {
 		return dst, false
 	}
 	record, err := splice.Apply(append(dst, p.head...), base[len(base)-p.baseRowBytes:], p.script)
@@ -120,6 +103,19 @@ func (p *patch) apply(dst, base []byte) (_ []byte, ok bool) {
 		return dst, false
 	}
 	return record, true
+}
+
+// TryPatch returns the record that another replica's patch makes, or nil. Replicas flush and compact at different times,
+// so the caller may lack the patch's own base. It makes a row from the script in whatever way it can, and the checksum decides.
+func TryPatch(encoded []byte, makeRow func(script []byte) []byte) []byte {
+	p, ok := decodePatch(encoded)
+	if !ok {
+		return nil
+	}
+	if record := slices.Concat(p.head, makeRow(p.script)); checksumOf(record) == p.checksum {
+		return record
+	}
+	return nil
 }
 
 // chain is some consecutive values of one row, the latest first. All are patches, but that the last may be a record, and any may be broken.

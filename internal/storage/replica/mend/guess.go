@@ -8,6 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/replica/peerview"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 // A bad block may have had a later version of each record that lies beneath it, but seldom had.
@@ -32,7 +33,7 @@ func (t *taking) guess(part statemachine.Audit, e peerview.Excerpt) peerview.Exc
 			beneath = append(beneath, found)
 		}
 	}
-	for _, preferred := range slices.Concat(beneath, patched(beneath, patches)) {
+	for _, preferred := range slices.Concat(beneath, patched(part, beneath, patches)) {
 		guesses := map[string][]byte{}
 		for _, found := range append(slices.Clip(beneath), preferred) {
 			maps.Copy(guesses, found)
@@ -56,12 +57,12 @@ func (t *taking) guess(part statemachine.Audit, e peerview.Excerpt) peerview.Exc
 }
 
 // patched returns each view's versions as any view's patches leave them. One replica may have lost a row's base, and another its patch.
-func patched(beneath []map[string][]byte, patches map[string][][]byte) (all []map[string][]byte) {
+func patched(part statemachine.Audit, beneath []map[string][]byte, patches map[string][][]byte) (all []map[string][]byte) {
 	made := map[string][]byte{}
 	for key, some := range patches {
 		for _, patch := range some { // those of the latest view come last
 			for _, found := range beneath {
-				if record := store.TryPatch(found[key], patch); record != nil {
+				if record := tryPatch(part, found[key], patch); record != nil {
 					made[key] = record
 				}
 			}
@@ -76,6 +77,17 @@ func patched(beneath []map[string][]byte, patches map[string][][]byte) (all []ma
 		all = append(all, found)
 	}
 	return all
+}
+
+// tryPatch returns nil unless a patch makes its own record from an earlier one.
+func tryPatch(part statemachine.Audit, earlier, patch []byte) []byte {
+	if earlier == nil {
+		return nil
+	}
+	return store.TryPatch(patch, func(script []byte) []byte {
+		row, _ := contain.Value(func() ([]byte, error) { return part.Splice(earlier, script), nil }) // a panic is only a wrong guess
+		return row
+	})
 }
 
 // valuesOf leaves out the keys that have no record.
