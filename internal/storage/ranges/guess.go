@@ -35,6 +35,9 @@ func (Guessing) Rows(command []byte) (records []string) {
 	return records
 }
 
+// RowsOf implements [statemachine.RowReader]. Every write reads the row that it replaces.
+func (*Range) RowsOf(command []byte) []string { return Guessing{}.Rows(command) }
+
 // writes also returns their timestamp, unless they are a prepare's.
 func (c *Command) writes() ([]Write, base.Timestamp) {
 	switch {

@@ -28,6 +28,7 @@ type Store struct {
 	made      []raftpb.Entry
 	madeBytes int
 	turn      hugeTurn
+	ahead     readAhead
 
 	mu            sync.Mutex
 	received      []raftpb.Entry // in the order in which the machine will ask
@@ -105,7 +106,7 @@ func (s *Store) getForCommand(key string) []byte {
 	if hinted {
 		return hint
 	}
-	value, err := s.Load(key)
+	value, err := s.load(key)
 	s.check(err)
 	if size := wire.EntryOverhead + len(key) + len(value); s.sharing && s.madeBytes+size <= maxHintBytes {
 		s.made, s.madeBytes = append(s.made, wire.NewHint(s.index, key, value)), s.madeBytes+size
