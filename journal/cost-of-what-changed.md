@@ -24,6 +24,27 @@ The store writes an eighteenth of what it did, which is within the target of 1.5
 The new build's windows of 5 s wander between 2.2 and 5.2 ms before the pin, and up to 6.1 under it, so a baseline of 25 s largely decides the ratio. We did not find what moves them.
 The pin adds 6 to 12% to the CPU, and the script allows 5%, so it exited with 1 in all six runs. `--mix update=100` was not run.
 
+### A control night
+
+We later ran one pinned night and one with `--control`, on another such guest: `--seed 9301 --warmup 40 --baseline 30 --hold 80 --after 5`. That build also timed each lookup and each read of a file. Pairs are the baseline and the night, and every answer was right.
+
+| | Pinned | Control |
+|---|--:|--:|
+| CPU time that the host took, % | 7.1, 6.7 | 5.7, 5.3 |
+| Read p99, ms | 15.3, 10.7 | 13.1, 11.8 |
+| Its least and most in 5 s of the night, ms | 3.0 to 19.3 | 2.9 to 18.6 |
+| CPU µs for a write | 384, 415 | 388, 396 |
+| Store KB for a write | 0.25, 0.71 | 0.25, 0.40 |
+| KB read from the disk for a write | 4.4, 5.4 | 4.4, 5.1 |
+| Reads of files for a lookup, in the night | 1.2 to 1.5 | 1.2 to 1.4 |
+| Collections a second on a node, in the night | 1.6 to 1.7 | 1.5 to 1.6 |
+
+**The host spoiled both, so they neither show nor refute a ratio of 1.1.** They do show what moves the windows there. Read p99 rose and fell with the p99 of one read of a file, from 0.7 to 3.7 ms, and with the time that goroutines waited for a thread, from 0.8 to 2.7 ms.
+It did so without a pin too, and in windows with no compaction. In the quietest windows it was about 3 ms, with or without the pin.
+
+The counts are firmer. Beyond the control's drift, a pin adds about 6% to the CPU, 0.3 KB to the writing and 6% to the reading. The rest of the growth comes as patches settle in more levels.
+So the earlier ratios of 0.75 to 1.57 may well be the machine's, but five quiet nights are still needed to say so. We found no cause in the store to remove, and none for the miss without a pin: a lookup's p99 is 0.9 ms of those 3.
+
 ## The settlement night
 
     tidemark bench --dev 9 --export-nodes 3 --zones 3 --settlement --kill-zone 1 --kill-after 15s --kill-for 1m \

@@ -56,7 +56,10 @@ They showed it only when we forced every write to be a patch. With ordinary patc
 A damaged replica now offers the patches that it cannot apply, and a mending tries each on every version that the others have. It takes a result only if the patch's checksum and the segment's sums both prove it. The stories then passed in 120 lives of 120.
 It ignores the base's version there, since replicas flush at different times.
 
-**What is left.** That joining fails if the cells have other lengths in the version that the other replica has, or if the segment has no sums to prove it. A recovery does not try it, and leaves such a row out and names it.
+At first it applied the patch by bytes, and so failed if a replaced cell had another length in the other replica's version. It now walks that version by the table's cells, and skips as many as the patch inserts.
+`whole.TestARowIsMendedFromAnOlderBaseWhoseCellsHaveOtherLengths` stalled before that. Its first two forms passed without the fix, since one replica or the other still had a patch from the right base.
+
+**What is left.** That joining fails if the segment has no sums to prove it, or if a cell that the patch keeps has changed since the other replica's version, in which case no disk has its value. A recovery does not try it, and leaves such a row out and names it.
 So with bad blocks on *every* replica, somewhat more rows can need an operator than before. A row's base also stays in use for longer, where a whole write would have replaced a block that had silently gone bad.
 
 ## What it gains alone

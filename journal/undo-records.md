@@ -110,5 +110,6 @@ The links add 1 GB to the rows. So the target is met while under about 7% of the
 - `TestATraceIsRightAfterRandomLogsOfWideRows` compares each record that a mending makes with a sound replica's.
 - We broke the code in 14 ways. The tests caught 11 at once. The quick seeds missed an erasure that drops the link, a set that never cools, and the cutting of an unready pin's segment, so each now has a test of its own.
 - `sim.TestWideRows`, `whole.TestInstantsOfWideRowsAreRightThroughFaults`, `whole.TestInstantsOfWideRowsAreMendedFromSeveralReplicas` and `e2e.TestInstantsOfWideRowsAreHeldAcrossARollingUpgrade` run it through faults, and the upgrade from 0.5.
+  The first also decodes every record by itself, and requires just the versions that the pins see, with no cell that is wrong, filed twice or not needed. It catches cold cells that are filed for too many pins.
 
 The tests of disk budgets used to fill history by adding to rows, which no longer fills it. They now replace as many rows, with the same limits.

@@ -56,9 +56,11 @@ The wait had also hidden that a range's last report can count a half that has ju
 ## What is left
 
 An export can hold more than its storage budget until the meta leader has heard of it. We first took that to be forced, since two ranges that are written at once cannot know each other's share. A model-run check rejected the proof.
-`whole.TestAnExportEndsWithTheWriteThatPassesItsBudget` is marked for it. Neither of these was built:
+`whole.TestAnExportEndsWithTheWriteThatPassesItsBudget` is marked for it. None of these was built:
 
 | Option | Against |
 |---|---|
 | Count each write's history in its verdict | No write to the table could take one round, so any partner could slow the live service by setting a budget. |
 | Give each range a share of what is left | A write would wait for a pin whenever its range's share ran out. |
+| The same, but a range that runs out ends the export | One large transaction, or a hot range, would end an export that had used a small part of its budget. |
+| Ask every range before each answer about such an export | It would hide the delay from partners and hold just as much. Each request would also fail while any range was down. |
