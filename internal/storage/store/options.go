@@ -94,10 +94,6 @@ func options(cfg Config, unit int64, pacer *pacer, buckets *bucketSizes) *pebble
 		}
 		return pebble.SpanPolicy{}, []byte(buckets.fileEnd(string(start))), nil
 	}
-	o.FormatMajorVersion = pebble.FormatValueSeparation
-	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 10, RewriteMinimumAge: time.Second, TargetGarbageRatio: 0.2}
-	}
 	o.EnsureDefaults()
 	return o
 }

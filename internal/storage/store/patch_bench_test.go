@@ -68,7 +68,7 @@ func (t benchTable) write(key string, whole bool) {
 
 func (t benchTable) filesWritten() (bytes uint64) {
 	for _, level := range t.store.Metrics().Levels {
-		bytes += level.TableBytesFlushed + level.TableBytesCompacted + level.BlobBytesFlushed + level.BlobBytesCompacted
+		bytes += level.TableBytesFlushed + level.TableBytesCompacted
 	}
 	return bytes
 }
@@ -94,7 +94,7 @@ func (t benchTable) measure(b *testing.B, wholePercent int) {
 	before := t.filesWritten()
 	timed("cpu-µs/write", writes, writeMany)
 	b.ReportMetric(float64(t.filesWritten()-before)/1e3/float64(writes), "KB/write")
-	b.ReportMetric(float64(t.store.Metrics().Total().TablesSize+int64(t.store.Metrics().BlobFiles.LiveSize))/1e6, "MB")
+	b.ReportMetric(float64(t.store.DiskBytes(allRows.Start[0]))/1e6, "MB")
 
 	timed("cpu-µs/cold-read", t.keys/4, func() {
 		for range t.keys / 4 {

@@ -27,7 +27,7 @@ type steppingFS struct{ vfs.FS }
 
 func (fs steppingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(name, opts...)
-	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") {
+	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
 	return &steppingFile{File: file}, nil
