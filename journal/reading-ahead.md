@@ -35,5 +35,9 @@ The model is `machinestore.TestColdRowsAreReadSideBySide`, and gives the same fo
 
 **So the gain shows only in the model.** We had no slow disk at hand, and the night on machines has not been run again. It saves no CPU, and does nothing for a batch that writes one row.
 
-**Two earlier forms seemed to do harm.** In the first, one slow lookup set the readers off, and they never gave up. With three nodes on four cores and the quick disk, a lookup that had only waited for its core was enough.
-In one pair of runs, a transaction of 2,000 cold rows took 86 ms against 64, and read p99 was 10.6 ms against 5.3. With readers that give up, it took 58 and 73 ms, against 52, 70 and 75, which is within the noise. The rule of two in a row came after that.
+**The first form seemed to do harm.** One slow lookup set the readers off, and they never gave up. With three nodes on four cores and the quick disk, we suppose that a lookup which had only waited for its core was enough.
+In one pair of runs, a transaction of 2,000 cold rows took 86 ms against 64, and read p99 was 10.6 ms against 5.3. With readers that give up, it took 58 and 73 ms, against 52, 70 and 75, which is within the noise, and a third run was cut short. The rule of two in a row came after that.
+
+## The tests
+
+`machinestore.TestARowThatWasReadAheadIsNotServedOnceItHasChanged` covers the one way to a wrong row. Simulated disks are seldom slow, so we once made every lookup count as slow, and ran the whole nodes' random lives, wide rows and mendings of patches. They passed.
