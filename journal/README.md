@@ -179,6 +179,8 @@ Some entries keep words that the code and the manual no longer use.
 | [memory-limit](memory-limit.md) | One limit on a node's memory | |
 | [raft-log](raft-log.md) | One log for all of a node's Raft groups | |
 | [patches](patches.md) | Storing a write as the cells that it changed | |
+| [blob-files](blob-files.md) | Keeping long rows out of compactions | **Blob files**, which were never released |
+| [reading-ahead](reading-ahead.md) | Reading the cold rows of many writes at once | |
 | [write-buffer](write-buffer.md) | A buffer between each replica and the store | |
 | [row-cache](row-cache.md), [old-rows](old-rows.md) | Finding the row that a write replaces | **`fastcache`**, by [a ring](rows-in-place.md) |
 | [rows-in-place](rows-in-place.md) | Keeping a table that fits in the row cache, and what a miss costs | |
