@@ -8,13 +8,16 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/rigs/faults/history"
@@ -39,8 +42,11 @@ type pulled struct {
 	ResumedFrom int64 `json:"resumed_from"`
 }
 
-// commandPartner takes one copy after another with the pull command, which it keeps killing and starting again.
+// commandPartner takes one copy after another with the pull command, which it keeps killing and starting again. Another does so with sync.
 func (w *workload) commandPartner(ctx context.Context, rng *rand.Rand) {
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { w.syncPartner(ctx, rand.New(rand.NewPCG(w.seed, math.MaxUint64))) })
 	for sleep(ctx, between(rng, 0, 2*time.Second)) {
 		w.copyWithCommand(rng, anyExport(rng))
 	}
@@ -56,20 +62,9 @@ func (w *workload) copyWithCommand(rng *rand.Rand, x history.Export) {
 func (w *workload) pullWithCommand(rng *rand.Rand, x history.Export) error {
 	path := filepath.Join(w.dir, fmt.Sprintf("pull-%d.%s", w.serial.Add(1), x.Format))
 	x.Start, x.Lease, x.Idle = w.record.Now(), longLease, longLease
-	var result *pulled
-	for kills := rng.IntN(maxKills + 1); result == nil; kills-- {
-		life := time.Duration(0)
-		if kills > 0 {
-			life = between(rng, time.Millisecond, 3*time.Second)
-		}
-		var err error
-		if result, err = w.runPull(w.tableName(x.Table), path, life); err != nil {
-			if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == exitExpired {
-				w.record.Add(history.Event{CommandExpiry: &history.Call{Span: history.Span{Start: x.Start, End: w.record.Now()}, Message: err.Error()}})
-				return nil
-			}
-			return err
-		}
+	var result pulled
+	if done, err := w.runAndKill(rng, x.Start, &result, "pull", w.tableName(x.Table), "-o", path); !done {
+		return err
 	}
 	file, err := os.ReadFile(path)
 	if err != nil {
@@ -93,10 +88,30 @@ func (w *workload) pullWithCommand(rng *rand.Rand, x history.Export) error {
 	return os.Remove(path)
 }
 
-// runPull runs the command once, and kills it after life unless that is zero. A run that was killed gives neither a result nor an error.
-func (w *workload) runPull(table, path string, life time.Duration) (*pulled, error) {
-	cmd := exec.CommandContext(w.finish, w.command, "pull", table, "-o", path, "--json",
-		"--lease", longLease.String(), "--idle", longLease.String(), "--limit-rate", commandRate)
+// runAndKill kills a command a few times, and then lets it end, and decodes what it prints. done is false, with no error, if its export has ended.
+func (w *workload) runAndKill(rng *rand.Rand, start time.Duration, result any, args ...string) (done bool, _ error) {
+	for kills := rng.IntN(maxKills + 1); ; kills-- {
+		life := time.Duration(0)
+		if kills > 0 {
+			life = between(rng, time.Millisecond, 3*time.Second)
+		}
+		out, err := w.runCommand(args, life)
+		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == exitExpired {
+			w.record.Add(history.Event{CommandExpiry: &history.Call{Span: history.Span{Start: start, End: w.record.Now()}, Message: err.Error()}})
+			return false, nil
+		} else if err != nil {
+			return false, err
+		} else if out != nil {
+			err = json.Unmarshal(out, result)
+			return err == nil, err
+		}
+	}
+}
+
+// runCommand runs one once, and kills it after life unless that is zero. A run that was killed gives neither its output nor an error.
+func (w *workload) runCommand(args []string, life time.Duration) ([]byte, error) {
+	limits := []string{"--json", "--lease", longLease.String(), "--idle", longLease.String(), "--limit-rate", commandRate}
+	cmd := exec.CommandContext(w.finish, w.command, slices.Concat(args, limits)...)
 	cmd.Env = append(os.Environ(), "TIDEMARK_URL="+strings.Join(w.shuffledNodes(), ","), "TIDEMARK_KEY="+w.key)
 	var out, messages bytes.Buffer
 	cmd.Stdout, cmd.Stderr = &out, &messages
@@ -113,8 +128,7 @@ func (w *workload) runPull(table, path string, life time.Duration) (*pulled, err
 	case life > 0 && !cmd.ProcessState.Exited() && w.finish.Err() == nil:
 		return nil, nil
 	case err != nil:
-		return nil, fmt.Errorf("%s: %w: %s", path, err, &messages)
+		return nil, fmt.Errorf("%v: %w: %s", args, err, &messages)
 	}
-	var result pulled
-	return &result, json.Unmarshal(out.Bytes(), &result)
+	return out.Bytes(), nil
 }

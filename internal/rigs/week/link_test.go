@@ -16,14 +16,15 @@ const never = math.MaxInt64
 type link struct {
 	listener net.Listener
 
-	mu        sync.Mutex
-	to        string
-	conns     map[net.Conn]bool
-	carried   int64 // both ways
-	downAt    int64 // of carried
-	dropAt    int64
-	dropEvery int64
-	drops     int
+	mu         sync.Mutex
+	to         string
+	conns      map[net.Conn]bool
+	carried    int64 // both ways
+	downAt     int64 // of carried
+	downAtText string
+	dropAt     int64
+	dropEvery  int64
+	drops      int
 }
 
 func newLink(t *testing.T) *link {
@@ -54,12 +55,15 @@ func (l *link) leadTo(url string) { l.with(func() { l.to = strings.TrimPrefix(ur
 // failAfter takes the link down once it has carried that many more bytes.
 func (l *link) failAfter(bytes int64) { l.with(func() { l.downAt = l.carried + bytes }) }
 
+// failAt takes the link down in the place of carrying a message that begins with some text.
+func (l *link) failAt(text string) { l.with(func() { l.downAtText = text }) }
+
 // dropAfterEvery breaks all connections each time that it has carried that many more.
 func (l *link) dropAfterEvery(bytes int64) {
 	l.with(func() { l.dropAt, l.dropEvery = l.carried+bytes, bytes })
 }
 
-func (l *link) mend() { l.with(func() { l.downAt, l.dropAt = never, never }) }
+func (l *link) mend() { l.with(func() { l.downAt, l.dropAt, l.downAtText = never, never, "" }) }
 
 func (l *link) isDown() (down bool) {
 	l.with(func() { down = l.carried >= l.downAt })
@@ -89,7 +93,7 @@ func (l *link) pump(dst, src net.Conn) {
 	defer dst.Close()
 	for buffer := make([]byte, 4<<10); ; {
 		n, err := src.Read(buffer)
-		if err != nil || !l.carries(n) {
+		if err != nil || !l.carries(buffer[:n]) {
 			return
 		}
 		if _, err := dst.Write(buffer[:n]); err != nil {
@@ -98,13 +102,16 @@ func (l *link) pump(dst, src net.Conn) {
 	}
 }
 
-func (l *link) carries(bytes int) bool {
+func (l *link) carries(message []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.downAtText != "" && strings.HasPrefix(string(message), l.downAtText) {
+		l.downAt = l.carried
+	}
 	if l.carried >= l.downAt {
 		return false
 	}
-	l.carried += int64(bytes)
+	l.carried += int64(len(message))
 	if l.carried < l.dropAt {
 		return true
 	}

@@ -174,6 +174,19 @@ func TestProgressOutlastsADeadlineAndAnOutageThatEndsTheExports(t *testing.T) {
 	}
 }
 
+func TestExportsThatAnOutageLeftAreEndedByTheNextRun(t *testing.T) {
+	b := newBooks(t, 40)
+	b.sync(0, "books")
+	b.link.failAt("DELETE ")
+	must.Equal(t, "up to date", b.sync(0, "books").UpToDate, true)
+	must.Equal(t, "the exports that are left", len(b.activeExports()), 2)
+	b.link.mend()
+	b.trade()
+	b.sync(0, "books")
+	b.holds(b.view())
+	must.Equal(t, "the exports that are left in the end", len(b.activeExports()), 0)
+}
+
 func TestAChangeOfTheKeyDuringARunIsFollowed(t *testing.T) {
 	b := newBooks(t, 4000)
 	b.snapshot("monday")

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,6 +33,8 @@ func (r *run) choose(ctx context.Context) (exports []client.Export, resumed bool
 	}
 	if err := r.endExports(ctx, nil, nil); err != nil {
 		return nil, false, err
+	} else if r.memo.Key != "" { // they would hold their instant, and count against the key's limit
+		return nil, false, setback{cause: errors.New("the last exports could not be ended"), wait: time.Second}
 	}
 	if live := offer.snapshot; live != nil && r.isTooOld(live.SnapshotTime) {
 		return nil, false, r.tooOld(offer, live.Name, live.SnapshotTime)
@@ -80,7 +84,7 @@ func (r *run) requestsFor(tables []string) (all []client.ExportRequest) {
 // resume returns the exports that the memo names, unless a new request would get anything better.
 func (r *run) resume(ctx context.Context, o offer, tables []string) ([]client.Export, error) {
 	wanted := reflect.DeepEqual(r.memo.Requests, r.requestsFor(tables))
-	if r.memo.Key == "" || r.memo.Key == r.held.ID || !wanted && r.memo.Exports != nil { // without their IDs, only asking can find the exports to end them
+	if r.memo.Key == "" || r.isDelivered() || !wanted && r.memo.Exports != nil { // without their IDs, only asking can find the exports to end them
 		return nil, nil
 	}
 	exports, err := r.ask(ctx)
@@ -147,26 +151,40 @@ func (r *run) ask(ctx context.Context) ([]client.Export, error) {
 	return exports, r.Target.Note(ctx, r.memo)
 }
 
+// isDelivered reports whether the target holds what the memo's exports have. A run may have been stopped just after it had published them.
+func (r *run) isDelivered() bool { return r.memo.Delivered || r.memo.Key == r.held.ID }
+
 // endExports ends the exports that the memo names, and forgets them. If the target holds them, they come with their sums.
+// It does not wait out an outage: the memo then still names them.
 func (r *run) endExports(ctx context.Context, delivered []client.Export, sums []pull.Sums) error {
 	if r.memo.Key == "" {
 		return nil
 	}
 	var group errgroup.Group
+	var failed atomic.Bool
 	group.SetLimit(endingAtOnce)
 	for i, id := range r.memo.Exports {
 		export, sum := client.Export{ID: id}, (*pull.Sums)(nil)
 		if delivered != nil {
 			export, sum = delivered[i], &sums[i]
-		} else if r.memo.Key == r.held.ID { // a run was stopped just after it had published them
+		} else if r.isDelivered() {
 			sum = new(pull.Sums)
 		}
 		group.Go(func() error {
-			pull.Job{Client: r.Client, Notify: r.Notify}.Release(ctx, export, sum)
+			if failed.Load() {
+				return nil
+			}
+			if err := (pull.Job{Client: r.Client}).Release(ctx, export, sum); err != nil && !isRefusal(err) {
+				failed.Store(true)
+			}
 			return nil
 		})
 	}
 	_ = group.Wait() // none fails
-	r.memo = Memo{ThenAfter: r.memo.ThenAfter}
+	if failed.Load() {
+		r.memo.Delivered = r.isDelivered() || delivered != nil
+	} else {
+		r.memo = Memo{ThenAfter: r.memo.ThenAfter}
+	}
 	return r.Target.Note(ctx, r.memo)
 }

@@ -65,6 +65,8 @@ type Job struct {
 // Result describes what the target holds after a job. It is also set if only the command has failed.
 type Result struct {
 	Copy
+	// Exports has the IDs of those that the copy was taken from or compared with, in the order of its tables.
+	Exports []string `json:"exports,omitempty"`
 	// UpToDate says that the run has published nothing.
 	UpToDate bool `json:"up_to_date"`
 	RanThen  bool `json:"ran_then,omitempty"`
@@ -77,7 +79,8 @@ type run struct {
 	held Copy
 	memo Memo
 	// found is the ID of the copy that the target held when it was first opened.
-	found *string
+	found     *string
+	delivered []string // the IDs of exports
 
 	gained   atomic.Bool // the present try has received bytes
 	patience *client.Patience
@@ -95,7 +98,7 @@ func (j Job) Run(ctx context.Context) (result Result, err error) {
 	if err := r.updateInTime(ctx); err != nil {
 		return Result{}, err
 	}
-	result = Result{Copy: r.held, UpToDate: r.held.ID == *r.found}
+	result = Result{Copy: r.held, Exports: r.delivered, UpToDate: r.held.ID == *r.found}
 	env, err := r.Target.Settle(ctx)
 	if err != nil {
 		return result, err
@@ -179,6 +182,7 @@ func (r *run) try(ctx context.Context) error {
 	if err != nil {
 		return r.afterFailure(ctx, exports, resumed, err)
 	}
+	r.delivered = r.memo.Exports
 	return r.endExports(context.WithoutCancel(ctx), exports, sums) // the copy stands, whatever the time is
 }
 

@@ -95,6 +95,8 @@ type Memo struct {
 	Key      string                 `json:"idempotency_key,omitempty"`
 	Requests []client.ExportRequest `json:"requests,omitempty"`
 	Exports  []string               `json:"exports,omitempty"`
+	// Delivered says that the target holds what those exports have, and that it only remains to end them.
+	Delivered bool `json:"delivered,omitempty"`
 	// ThenAfter, unless it is nil, says that the command of --then is owed once the target holds a copy with any other ID.
 	ThenAfter *string `json:"then_after,omitempty"`
 }

@@ -90,11 +90,6 @@ func (j Job) Keep(ctx context.Context, export client.Export) (stop func()) {
 	return j.keep(ctx, export, nil)
 }
 
-// Release ends an export, even after an interrupt. sums is nil unless all of it has arrived and been verified. A failure is only reported to Notify.
-func (j Job) Release(ctx context.Context, export client.Export, sums *Sums) {
-	j.release(ctx, &export, sums)
-}
-
 // Claim is the right to write a file and whatever belongs with it. See claim.go.
 type Claim struct{ run *run }
 

@@ -430,6 +430,13 @@ func (j Job) release(ctx context.Context, export *client.Export, sums *Sums) {
 	if export == nil {
 		return
 	}
+	if err := j.Release(ctx, *export, sums); err != nil {
+		j.Notify(fmt.Sprintf("export %s could not be deleted, and will end when idle: %v", export.ID, err))
+	}
+}
+
+// Release is [Job.release] for a caller that deals with a failure itself.
+func (j Job) Release(ctx context.Context, export client.Export, sums *Sums) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
 	var err error
@@ -440,7 +447,8 @@ func (j Job) release(ctx context.Context, export *client.Export, sums *Sums) {
 	} else if err = j.Client.FinishExport(ctx, export.ID, sums.Export); client.CodeOf(err) == client.Unauthorized {
 		err = j.Client.FinishExportByURL(ctx, export.URL, sums.Export)
 	}
-	if err != nil && client.CodeOf(err) != client.ExportNotFound {
-		j.Notify(fmt.Sprintf("export %s could not be deleted, and will end when idle: %v", export.ID, err))
+	if client.CodeOf(err) == client.ExportNotFound {
+		return nil
 	}
+	return err
 }
