@@ -50,6 +50,8 @@ type Descriptor struct {
 	Founding Founding `since:"6"`
 	// Frozen says that the range is empty, and will never change again. Another is about to take its place.
 	Frozen bool `since:"6"`
+	// Tied says that a joint change, which swaps one voter for another, is being kept up. The two then break a tie between the rest, even after a restart.
+	Tied bool `since:"6"`
 }
 
 // Founding numbers, in order, the ranges that have taken the place of retired ones. Among the ranges of one founding, keys only ever pass on by splits.
@@ -75,7 +77,7 @@ func (d Descriptor) Observers() Observers { return Observers{d.Observer, d.Secon
 
 // SetMembers changes the replicas and the observers.
 func (d *Descriptor) SetMembers(replicas []Replica, o Observers) {
-	d.Replicas, d.Observer, d.SecondObserver = replicas, o.First, o.Second
+	d.Replicas, d.Observer, d.SecondObserver, d.Tied = replicas, o.First, o.Second, false
 }
 
 // FirstGeneration is the generation of a range that has never split or moved.

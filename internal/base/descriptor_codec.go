@@ -6,8 +6,10 @@ import "github.com/tinylib/msgp/msgp"
 
 // MarshalMsg writes a tuple that leaves out its last fields while they are zero, so that an old log replays to the same records.
 func (d *Descriptor) MarshalMsg(b []byte) (_ []byte, err error) {
-	retirement, fields := d.Founding != 0 || d.Frozen, 5+uint32(min(d.SecondObserver, 1))
-	if retirement {
+	fields := 5 + uint32(min(d.SecondObserver, 1))
+	if d.Tied {
+		fields = 9
+	} else if d.Founding != 0 || d.Frozen {
 		fields = 8
 	}
 	b = msgp.AppendArrayHeader(b, fields)
@@ -22,8 +24,11 @@ func (d *Descriptor) MarshalMsg(b []byte) (_ []byte, err error) {
 	if fields > 5 {
 		b = msgp.AppendUint32(b, uint32(d.SecondObserver))
 	}
-	if retirement {
+	if fields > 6 {
 		b = msgp.AppendBool(msgp.AppendUint64(b, uint64(d.Founding)), d.Frozen)
+	}
+	if d.Tied {
+		b = msgp.AppendBool(b, true)
 	}
 	return b, err
 }
@@ -35,11 +40,13 @@ func (d *Descriptor) UnmarshalMsg(b []byte) ([]byte, error) {
 		d.Generation, rest, err = msgp.ReadUint32Bytes(b)
 		return rest, err
 	}
-	frozen := func(b []byte) (rest []byte, err error) {
-		d.Frozen, rest, err = msgp.ReadBoolBytes(b)
-		return rest, err
+	flag := func(field *bool) func([]byte) ([]byte, error) {
+		return func(b []byte) (rest []byte, err error) {
+			*field, rest, err = msgp.ReadBoolBytes(b)
+			return rest, err
+		}
 	}
-	return readTuple(b, d.ID.UnmarshalMsg, d.Span.UnmarshalMsg, generation, d.readReplicas, d.Observer.UnmarshalMsg, d.SecondObserver.UnmarshalMsg, d.Founding.UnmarshalMsg, frozen)
+	return readTuple(b, d.ID.UnmarshalMsg, d.Span.UnmarshalMsg, generation, d.readReplicas, d.Observer.UnmarshalMsg, d.SecondObserver.UnmarshalMsg, d.Founding.UnmarshalMsg, flag(&d.Frozen), flag(&d.Tied))
 }
 
 func (d *Descriptor) readReplicas(b []byte) ([]byte, error) {
@@ -59,5 +66,5 @@ func (d *Descriptor) readReplicas(b []byte) ([]byte, error) {
 
 // Msgsize bounds the length of the encoding.
 func (d *Descriptor) Msgsize() int {
-	return 1 + 2*msgp.Uint64Size + msgp.BoolSize + d.Span.Msgsize() + 3*msgp.Uint32Size + msgp.ArrayHeaderSize + len(d.Replicas)*new(Replica).Msgsize()
+	return 1 + 2*msgp.Uint64Size + 2*msgp.BoolSize + d.Span.Msgsize() + 3*msgp.Uint32Size + msgp.ArrayHeaderSize + len(d.Replicas)*new(Replica).Msgsize()
 }

@@ -17,7 +17,7 @@ func TestASecondObserverAddsNoByteUnlessItIsSet(t *testing.T) {
 	must.Equal(t, "with one", hex.EncodeToString(must.Get(one.MarshalMsg(nil))), withOneObserver)
 	must.Equal(t, "with two", hex.EncodeToString(must.Get(two.MarshalMsg(nil))), "96"+withOneObserver[2:]+"05")
 	var got Descriptor
-	for _, want := range []Descriptor{two, one, {}, {ID: 7, Founding: 9}, {SecondObserver: 5, Frozen: true}} {
+	for _, want := range []Descriptor{two, one, {}, {ID: 7, Founding: 9}, {SecondObserver: 5, Frozen: true}, {Tied: true}} {
 		must.Get(got.UnmarshalMsg(must.Get(want.MarshalMsg(nil))))
 		must.Equal(t, "what is read back", got, want)
 	}

@@ -99,6 +99,7 @@ func (l *Leader) forPlanner(s situation) (nodes []placement.Node, ranges []place
 		report := l.reportOf(r.Descriptor.ID)
 		planned := placement.Range{Descriptor: r.Descriptor, Leader: r.Leader, Want: s.want(r), Load: report.load, Moving: report.moving}
 		planned.NewLeader = now.Sub(report.handedAt) < restAfterHandover
+		planned.MayTie = l.Book.Transport.Version() >= tiesSince
 		planned.Demoting, planned.DemotionFailed = report.demoting, now.Before(report.demoteAt)
 		busy = busy || planned.Moving != nil || planned.Demoting
 		if planned.Moving == nil && now.Before(report.restAt) {
@@ -197,8 +198,8 @@ func (l *Leader) place() {
 func (l *Leader) carryOut(move placement.Move, report *rangeReport) {
 	l.Router.Map.Update(meta.Range{Descriptor: move.Range})
 	var after meta.Range
-	var err error
 	var leader base.NodeID
+	err := l.tendTieBreakers(move)
 	for _, step := range move.Steps() {
 		change := route.Members{Add: step.Add, Remove: cmp.Or(step.Remove, step.Replacing), Lead: step.Lead, Demote: step.Demote}
 		if o := step.Observers; o != nil {

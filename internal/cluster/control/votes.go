@@ -7,6 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/placement"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 const (
@@ -16,6 +17,9 @@ const (
 	// restAfterDemotion follows one that failed, most likely because a voter that must stay is behind.
 	restAfterDemotion = time.Second
 )
+
+// tiesSince is the first version in which the meta group has tie-breakers.
+const tiesSince base.Version = 6
 
 // isSilent reports whether a member should lose its votes. An operator who sets a short DeadAfter expects restarts to be quicker too. The caller holds l.mu.
 func (l *Leader) isSilent(n meta.Node) bool {
@@ -35,6 +39,21 @@ func (l *Leader) noteCrashes() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.crashed = crashed
+}
+
+// tendTieBreakers carries out a move of the meta group's that has no steps. A joint change that is not then tied soon ends by itself.
+func (l *Leader) tendTieBreakers(move placement.Move) error {
+	if move.Spare != 0 {
+		return l.replica.KeepSpare(l.ctx, move.Spare)
+	}
+	if move.Tie[0] == 0 {
+		return nil
+	}
+	generation, err := l.replica.BeginTie(l.ctx, move.Tie[0], move.Tie[1])
+	if err == nil {
+		_, err = l.submit(statemachine.Encode(nil, &meta.Command{Tie: generation}))(l.ctx)
+	}
+	return err
 }
 
 // expel has the meta group rule on the pairs that have lost a member. The next plans replace those members.

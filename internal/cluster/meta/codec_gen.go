@@ -2502,8 +2502,8 @@ func (z *ColumnHistory) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(71)
-	var zb0001Mask [2]uint64 /* 71 bits */
+	zb0001Len := uint32(72)
+	var zb0001Mask [2]uint64 /* 72 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -2736,6 +2736,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Retiring == nil {
 		zb0001Len--
 		zb0001Mask[1] |= 0x40
+	}
+	if z.Tie == 0 {
+		zb0001Len--
+		zb0001Mask[1] |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3519,6 +3523,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask[1] & 0x80) == 0 { // if not omitted
+			// string "Tie"
+			o = append(o, 0xa3, 0x54, 0x69, 0x65)
+			o = msgp.AppendUint32(o, z.Tie)
 		}
 	}
 	return
@@ -4806,6 +4815,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Tie":
+			z.Tie, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tie")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5054,6 +5069,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Retiring.Msgsize()
 	}
+	s += 4 + msgp.Uint32Size
 	return
 }
 

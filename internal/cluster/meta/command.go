@@ -114,6 +114,8 @@ type Command struct {
 	DiscardWrites bool `msg:",omitempty" since:"6"` // goes with FinishLoad: see [HiddenTable]
 
 	Retiring *Retiring `msg:",omitempty" since:"6"`
+	// Tie names a generation of the meta group, whose joint change is to be kept up. It goes by itself.
+	Tie uint32 `msg:",omitempty" since:"6"`
 }
 
 // FinishPin records what the ranges reported of an instant, and who will use it.

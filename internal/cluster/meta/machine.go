@@ -160,6 +160,10 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	if c.VerdictBatch != nil {
 		return statemachine.Outcome{Reply: new(m.hear(term, c.VerdictBatch))}
 	}
+	if d := &m.State.Descriptor; c.Tie != 0 {
+		d.Tied = d.Tied || d.Generation == c.Tie && d.IsJoint()
+		return statemachine.Outcome{Reply: &Result{}, Redescribed: true}
+	}
 	before := m.Now
 	m.Now, m.passed, m.KeepTables = max(m.Now, c.Now), c.Passed, m.KeepTables || c.KeepTables
 	m.walls = *cmp.Or(c.Walls, &WallClocks{})

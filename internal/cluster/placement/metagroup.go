@@ -63,9 +63,12 @@ func (r Range) demoted() []base.NodeID {
 func (p *planner) moveTowards(r Range, wanted []base.NodeID) (Move, bool) {
 	voters := r.voters()
 	in, out := except(wanted, voters), except(voters, wanted)
+	lone, spare := p.spareOf(r, wanted)
 	switch {
 	case r.Demoting || !p.live.Serves(r.Descriptor):
 		return Move{}, false
+	case slices.Contains(out, spare) && p.nodes[spare].Silent && !r.DemotionFailed: // a swap would delete its replica
+		return Move{Demote: spare}, true
 	case len(in) > 0 && len(voters) == setSize && len(p.zones.pick(voters, 1)) == setSize: // any two of those will do until the copy is made
 		if m, ok := p.demote(r); ok {
 			return m, true
@@ -87,12 +90,12 @@ func (p *planner) moveTowards(r Range, wanted []base.NodeID) (Move, bool) {
 		}
 		return Move{Demote: node}, !r.DemotionFailed
 	}
-	for _, node := range except(r.nodes(), voters) {
+	for _, node := range without(except(r.nodes(), voters), spare) {
 		if member, _ := r.Descriptor.On(node); !member.Demoted || p.nodes[node].Removed || len(voters) >= r.Want {
 			return Move{Remove: node}, r.Moving == nil
 		}
 	}
-	return Move{}, false
+	return p.tendSpare(r, lone, spare)
 }
 
 // firstToGo returns the one of some voters that should lose its vote first: one without which a majority is up, from the zone that has the most.

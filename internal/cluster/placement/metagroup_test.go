@@ -12,7 +12,7 @@ import (
 // settleMeta carries out the meta group's plans until one is empty.
 func (c *cluster) settleMeta(d base.Descriptor) base.Descriptor {
 	for range 20 {
-		r := Range{Descriptor: d, Want: MetaReplicas(c.nodes, setSize)}
+		r := Range{Descriptor: d, Want: MetaReplicas(c.nodes, setSize), MayTie: true}
 		for _, m := range d.Replicas {
 			if node := m.ID.Node(); c.nodes[node-1].Up && m.Learner {
 				r.Ready = append(r.Ready, node)
@@ -25,12 +25,21 @@ func (c *cluster) settleMeta(d base.Descriptor) base.Descriptor {
 			return d
 		}
 		m := moves[0]
-		d.Replicas = slices.DeleteFunc(slices.Clone(d.Replicas), func(member base.Replica) bool {
-			return slices.Contains([]base.NodeID{m.Add, m.Remove, m.Demote}, member.ID.Node())
-		})
-		if node := max(m.Add, m.Demote); node != 0 {
-			d.Replicas = append(d.Replicas, base.Replica{ID: base.ReplicaID(node), Learner: m.Add == 0, Demoted: m.Add == 0})
+		if d.Tied { // the move ends it
+			m.Demote = d.Replicas[slices.IndexFunc(d.Replicas, func(member base.Replica) bool { return member.Leaving })].ID.Node()
 		}
+		d.Replicas = slices.DeleteFunc(slices.Clone(d.Replicas), func(member base.Replica) bool {
+			return slices.Contains([]base.NodeID{m.Add, m.Remove, m.Demote, m.Spare, m.Tie[0], m.Tie[1]}, member.ID.Node())
+		})
+		for _, member := range []base.Replica{
+			{ID: base.ReplicaID(m.Add)}, {ID: base.ReplicaID(m.Demote), Learner: true, Demoted: true}, {ID: base.ReplicaID(m.Spare), Learner: true},
+			{ID: base.ReplicaID(m.Tie[0]), Leaving: true, Demoted: true}, {ID: base.ReplicaID(m.Tie[1]), Joining: true},
+		} {
+			if member.ID != 0 {
+				d.Replicas = append(d.Replicas, member)
+			}
+		}
+		d.Tied = m.Tie[0] != 0
 		slices.SortFunc(d.Replicas, func(a, b base.Replica) int { return int(a.ID) - int(b.ID) })
 		if !c.liveness().Serves(d) {
 			c.t.Fatalf("%+v leaves no quorum of %+v", m, c.nodes)
@@ -99,6 +108,40 @@ func TestNoOrderOfFailuresLeavesTheMetaGroupToOneZone(t *testing.T) {
 				if key := fmt.Sprint(d.Replicas); !seen[key] {
 					seen[key], queue = true, append(queue, d)
 				}
+			}
+		}
+	}
+}
+
+func TestAZoneThatReturnsDecidesBetweenTheOtherTwo(t *testing.T) {
+	for _, sizes := range [][]int{{2, 2, 2}, {3, 3, 3}, {4, 3, 2}} {
+		c := newZonedCluster(t, 0, sizes...)
+		setZones := func(down ...string) {
+			for i, n := range c.nodes {
+				c.nodes[i].Up, c.nodes[i].Silent = !slices.Contains(down, n.Zone), slices.Contains(down, n.Zone)
+			}
+		}
+		d := base.Descriptor{ID: base.MetaRange, Replicas: []base.Replica{{ID: 1}, {ID: 2}, {ID: 3}}}
+		for _, first := range c.nodes {
+			for _, second := range slices.DeleteFunc(slices.Clone(c.nodes), func(n Node) bool { return n.Zone == first.Zone }) {
+				setZones()
+				d = c.settleMeta(d)
+				setZones(first.Zone)
+				d = c.settleMeta(d)
+				serves := quorum.Reached(d, func(node base.NodeID) quorum.State {
+					switch c.nodes[node-1].Zone {
+					case first.Zone:
+						return quorum.Unconfirmed
+					case second.Zone:
+						return quorum.Silent
+					}
+					return quorum.Confirmed
+				})
+				if !serves {
+					t.Fatalf("in zones of %v, %s has restarted and %s is down, and the meta group is %+v", sizes, first.Zone, second.Zone, d)
+				}
+				setZones(second.Zone)
+				d = c.settleMeta(d)
 			}
 		}
 	}

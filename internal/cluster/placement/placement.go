@@ -44,6 +44,7 @@ type Range struct {
 	Ready      []base.NodeID // whose demoted replicas have caught up
 	// A demotion is not the move under way, since it can go beside one. After one that failed, the range rests from those alone.
 	Demoting, DemotionFailed bool
+	MayTie                   bool // the cluster's version has tie-breakers
 }
 
 // Move is a change for one range: add a replica, then remove one; hand over
@@ -55,6 +56,9 @@ type Move struct {
 	Leavers                   []base.NodeID // goes with Set: whom each of its newcomers replaces
 	Swaps                     bool          // goes with Set: a newcomer never votes beside its leaver, at the price of a handover more
 	Observers                 *base.Observers
+	// These are for the meta group, and have no steps: keep a learner on a node, or begin a tie from a voter to a learner.
+	Spare base.NodeID
+	Tie   [2]base.NodeID
 }
 
 // Step is a part of a move. Exactly one field is set, but for Replacing, which goes with Add.
@@ -107,7 +111,11 @@ func Plan(sets Sets, live Liveness, nodes []Node, ranges []Range) []Move {
 	handovers, mostHandovers := 0, max(leaderMoves, len(nodes)/2)
 	for _, n := range p.mostEndangeredFirst() {
 		r := ranges[n]
-		if m, ok := p.demoteCrashed(r); ok {
+		if r.Descriptor.Tied {
+			if m, ok := p.planTied(r); ok {
+				p.start(n, m)
+			}
+		} else if m, ok := p.demoteCrashed(r); ok {
 			p.start(n, m)
 		} else if voters := p.metaVoters(r); voters != nil {
 			if m, ok := p.moveTowards(r, voters); ok {

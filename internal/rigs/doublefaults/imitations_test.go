@@ -1,6 +1,8 @@
 package doublefaults
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,6 +66,34 @@ func TestNoOldDiskPassesForARestart(t *testing.T) {
 				if s.Logged(succession) != before || s.counts(5*time.Second, s.b, third) {
 					s.Fatalf("the old disk was taken for the latest")
 				}
+				s.Mend()
+				s.AwaitWhole()
+				s.mustNotForget(s.Storage...)
+			})
+		})
+	}
+}
+
+// b's zone returns, and goes on with a's while the third hears nothing. One of its disks is then put back, and it meets only the third.
+func TestAZoneWithAnOldDiskBreaksNoTieTwice(t *testing.T) {
+	needLongStories(t)
+	for old := range 2 {
+		t.Run(fmt.Sprint("disk ", old), func(t *testing.T) {
+			tell(t, whole.Options{Seed: *firstSeed, Storage: 6}, func(s *stage) {
+				first, second := s.zoneOf(s.b), s.zoneOf(s.a)
+				third := whole.Without(s.Storage, slices.Concat(first, second)...)
+				each(first, (*whole.Machine).PowerOff)
+				image := first[old].Image()
+				time.Sleep(25 * time.Second)
+				s.Isolate(third...)
+				each(first, (*whole.Machine).Start)
+				s.mustCount(second...)
+				each(slices.Concat(first, second), (*whole.Machine).PowerOff)
+				first[old].PutBack(image)
+				s.Heal()
+				each(first, (*whole.Machine).Start)
+				time.Sleep(patience)
+				s.mustNotForget(slices.Concat(first, third)...)
 				s.Mend()
 				s.AwaitWhole()
 				s.mustNotForget(s.Storage...)

@@ -95,7 +95,7 @@ var sequences = []sequence{
 		s.repair = func() { s.a.PutBack(disk) }
 		return nil
 	})},
-	{name: "a zone is out, another fails, and the first returns", waitsBelow: always, play: func(s *stage) {
+	{name: "a zone is out, another fails, and the first returns", waitsBelow: 6, play: func(s *stage) {
 		each(s.zoneOf(s.b), (*whole.Machine).PowerOff)
 		time.Sleep(25 * time.Second)
 		each(s.zoneOf(s.a), (*whole.Machine).PowerOff)

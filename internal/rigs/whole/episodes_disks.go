@@ -21,7 +21,7 @@ func (l *Life) oldDisk() {
 	l.Storm(l.Rand.IntN(3), l.Machines())
 	image := l.anyImage(m)
 	l.Storm(1+l.Rand.IntN(4), l.Machines())
-	m.PutBack(image)
+	oneOf(l.Cluster, func() { m.PutBack(image) }, func() { m.PutFolderBack(image) })
 	m.Start()
 	l.Storm(l.Rand.IntN(6), l.Machines())
 }

@@ -26,6 +26,7 @@ type entry struct {
 	term   uint8
 	config uint8 // the members that it changes to, or zero
 	split  bool
+	tie    bool // it keeps a joint change up
 	fresh  bool // it was proposed after the last rollback
 }
 
@@ -58,6 +59,15 @@ func (d *disk) changeBefore(index uint8) uint8 {
 
 func (d *disk) lastChange() uint8 { return d.changeBefore(d.length + 1) }
 
+func (d *disk) lastTie() uint8 {
+	for i := d.length; i > 0; i-- {
+		if d.at(i).tie {
+			return i
+		}
+	}
+	return 0
+}
+
 // shares returns how many entries two logs begin with in common.
 func (d *disk) shares(other *disk) (n uint8) {
 	for n < min(d.length, other.length) && d.log[n].term == other.log[n].term {
@@ -75,7 +85,7 @@ func (d *disk) take(leader *disk, upTo uint8) {
 	if d.shares(leader) < upTo {
 		d.length, d.log = upTo, [maxLog]entry{}
 		copy(d.log[:upTo], leader.log[:])
-		d.applied = max(d.applied, d.changeBefore(d.lastChange()))
+		d.applied = max(d.applied, d.changeBefore(max(d.lastChange(), d.lastTie())))
 	}
 }
 
@@ -171,7 +181,18 @@ func (m *model) reached(s *state, i int, index uint8) bool {
 			}
 		}
 	}
+	if m.isTied(s, &s.nodes[i]) {
+		return c.reachedIfTied[states]
+	}
 	return c.reached[states]
+}
+
+// isTied reports whether a replica has applied the entry that keeps its joint change up, and has none that ends it.
+func (m *model) isTied(s *state, n *node) bool {
+	if !m.ties || !m.configOf(n).IsJoint() || n.lastChange() > n.applied && m.flaw != tieOutlastsItsEnd {
+		return false
+	}
+	return n.lastTie() > n.applied && n.shares(&s.committed) >= n.lastTie() || m.beginsTied && n.applied == 0 || m.flaw == tieNeedsNoEntry
 }
 
 // statesAt returns how each node counts in a replica's tally for an index.
@@ -430,7 +451,7 @@ func (m *model) proposals(s *state, n *node) (entries []entry) {
 		settled = settled && (e.term == n.term || i < int(n.shares(&s.committed)))
 		if e.split {
 			splits++
-		} else if e.config == 0 && e.term == n.at(uint8(i)).term {
+		} else if e.config == 0 && !e.tie && e.term == n.at(uint8(i)).term {
 			plain++
 		}
 	}
@@ -439,6 +460,9 @@ func (m *model) proposals(s *state, n *node) (entries []entry) {
 	}
 	if splits < m.splits {
 		entries = append(entries, entry{split: true})
+	}
+	if settled && m.ties && !m.beginsTied && m.configOf(n).IsJoint() && n.lastTie() == 0 {
+		entries = append(entries, entry{tie: true})
 	}
 	if settled {
 		for _, next := range m.configOf(n).next {
@@ -501,7 +525,7 @@ func (m *model) commit(s *state, i int) {
 	for index := n.length; index > n.commit && n.at(index).term == n.term; index-- {
 		if m.reached(s, i, index) {
 			m.require(n.shares(&s.committed) >= min(index, s.committed.length), lostCommit)
-			n.commit = index
+			n.commit, m.seen.tieBroken = index, m.seen.tieBroken || m.ties && !m.configOf(n).reached[m.statesAt(s, n, index)]
 			if int(s.imaged) != i || m.configOf(n).reached[m.statesAt(s, n, index)] {
 				s.private = min(s.private, s.committed.length-min(index, s.committed.length))
 			} else if index > s.committed.length {

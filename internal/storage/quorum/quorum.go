@@ -27,7 +27,26 @@ const (
 
 // Reached reports whether a range's voters are a quorum. During a joint change, those from before it and those from after it must both be.
 func Reached(d base.Descriptor, state func(base.NodeID) State) bool {
+	if d.Tied {
+		state = withTieBreakers(d, state)
+	}
 	return isQuorum(d, votesBefore, state) && isQuorum(d, votesAfter, state)
+}
+
+// withTieBreakers counts the joining and the leaving voter as confirmed if both have agreed. Any quorum that
+// has none of the others in common with this one then has both, and one of the two remembers.
+func withTieBreakers(d base.Descriptor, state func(base.NodeID) State) func(base.NodeID) State {
+	breaksTies := func(r base.Replica) bool { return r.Joining || r.Leaving }
+	agreed := count(d, breaksTies, func(n base.NodeID) bool { return state(n) != Silent })
+	if agreed < 2 || count(d, breaksTies, func(n base.NodeID) bool { return state(n) > Doubted }) == 0 {
+		return state
+	}
+	return func(node base.NodeID) State {
+		if member, _ := d.On(node); breaksTies(member) {
+			return Confirmed
+		}
+		return state(node)
+	}
 }
 
 // NeedsToRestart reports whether a range's voters could not confirm each other without some of them.

@@ -84,3 +84,40 @@ func TestOnlyAConfirmedSurvivorSpeaksForItsPair(t *testing.T) {
 		}
 	}
 }
+
+// The model has a tie of four members. This tries every two quorums of the six that the meta group has, of which the second comes later.
+func TestAQuorumOfATieSharesAVoterThatRemembersWithEveryOther(t *testing.T) {
+	d := base.Descriptor{Tied: true, Replicas: []base.Replica{{ID: 0}, {ID: 1}, {ID: 2}, {ID: 3}, {ID: 4, Leaving: true}, {ID: 5, Joining: true}}}
+	type voters struct{ agreed, confirmed, doubted uint }
+	var quorums []voters
+	for states := range 1 << 12 {
+		var q voters
+		for i := range base.NodeID(6) {
+			switch unpack(states)(i) {
+			case quorum.Silent:
+				continue
+			case quorum.Confirmed:
+				q.confirmed |= 1 << i
+			case quorum.Doubted:
+				q.doubted |= 1 << i
+			case quorum.Unconfirmed:
+			}
+			q.agreed |= 1 << i
+		}
+		if quorum.Reached(d, unpack(states)) {
+			quorums = append(quorums, q)
+		}
+	}
+	for _, first := range quorums {
+		for _, second := range quorums {
+			if shared := first.agreed & second.agreed; shared&second.confirmed == 0 && (bits.OnesCount(shared) < 2 || shared&^second.doubted == 0) {
+				t.Fatalf("%06b may have forgotten all of %06b", second, first.agreed)
+			}
+		}
+	}
+	for letters, want := range map[string]bool{"cc--uu": true, "cc--ud": true, "cc--dd": false, "cc--c-": false, "cu--uu": false, "ccc---": true, "uuuu--": true} {
+		if got := quorum.Reached(d, stateOf(letters)); got != want {
+			t.Errorf("%q is a quorum: %t", letters, got)
+		}
+	}
+}

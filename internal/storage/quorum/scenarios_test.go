@@ -24,10 +24,14 @@ func TestTheRuleIsSafe(t *testing.T) {
 	})
 }
 
-func TestTheRuleIsSafeWithinLargerBounds(t *testing.T) {
+func needLongSearches(t *testing.T) {
 	if os.Getenv("TIDEMARK_LONG_TESTS") == "" {
 		t.Skip("set TIDEMARK_LONG_TESTS=1 to run it")
 	}
+}
+
+func TestTheRuleIsSafeWithinLargerBounds(t *testing.T) {
+	needLongSearches(t)
 	requireSafe(t, map[string]bounds{
 		"three":                         {path: "abc", candidates: all, victims: a, terms: 3, entries: 3, writes: 1, rollbacks: 1},
 		"three, twice":                  {path: "abc", candidates: all, victims: ab, terms: 3, entries: 2, writes: 1, rollbacks: 2},
@@ -39,6 +43,9 @@ func TestTheRuleIsSafeWithinLargerBounds(t *testing.T) {
 		"a successor that survives":     {path: "ab ac", candidates: all, succeeding: a, expellable: b, terms: 2, entries: 4, writes: 1, rollbacks: 2},
 		"a leader that syncs last":      {path: "abc", candidates: all, victims: ab, slowDisks: a, terms: 2, entries: 3, writes: 1, rollbacks: 1},
 		"a demotion by such a leader":   {path: "abc ab", candidates: all, victims: ab, slowDisks: a, terms: 2, entries: 4, rollbacks: 1},
+		"a tie that begins":             {path: "abc abd", ties: true, candidates: ab, victims: c, terms: 2, entries: 4, rollbacks: 1},
+		"a tie that ends":               {path: "abc abd", ties: true, beginsTied: true, candidates: ab, victims: a | nodesOf("d"), terms: 2, entries: 3, writes: 1, rollbacks: 1},
+		"a tie in which any may stand":  {path: "abc abd", ties: true, beginsTied: true, candidates: all, victims: ac, terms: 2, entries: 2, writes: 1, rollbacks: 1},
 		"a demotion and a promotion":    {path: "abc ab abc", candidates: all, victims: all, terms: 2, entries: 6, rollbacks: 1},
 		"rival demotions":               {path: "abc ab, abc ac", candidates: all, victims: all, terms: 2, entries: 4, writes: 1, rollbacks: 1},
 		"a swap":                        {path: "abc abd", candidates: all, victims: ac, terms: 2, entries: 4, rollbacks: 1},
@@ -57,7 +64,7 @@ func requireSafe(t *testing.T, searches map[string]bounds) {
 			if m.breach != "" {
 				t.Fatal(m.story())
 			}
-			if !m.seen.commitAfterRollback || !m.seen.confirmation || !m.seen.lastVoters {
+			if !m.seen.commitAfterRollback || !m.seen.confirmation || !m.seen.lastVoters || m.seen.tieBroken != bounds.ties {
 				t.Errorf("the search came only to %+v", m.seen)
 			}
 		})
@@ -91,9 +98,14 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 		"a successor outranks a later line":           {successorOutranks, bounds{path: "abc", candidates: all, succeeding: a, terms: 2, entries: 3, writes: 1, rollbacks: 2}},
 		"a new line counts in a pair unannounced":     {pairsNeedNoCatalog, bounds{path: "ab ac", candidates: all, succeeding: a, expellable: b, terms: 2, entries: 3, writes: 1, rollbacks: 2}},
 		"a leader counts itself before it has synced": {leaderCountsUnsynced, bounds{path: "abc", candidates: all, slowDisks: a, terms: 2, entries: 2}},
+		"a tie begins with its joint change":          {tieNeedsNoEntry, bounds{path: "abc abd", ties: true, candidates: ab, victims: c, terms: 2, entries: 3, writes: 1, rollbacks: 1}},
+		"a tie lasts until its end is applied":        {tieOutlastsItsEnd, bounds{path: "abc abd", ties: true, beginsTied: true, candidates: ab, victims: nodesOf("d"), terms: 2, entries: 3, writes: 1, rollbacks: 1}},
 		"a survivor copies an outdated log":           {survivorCopiesAnyLog, promotion},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if planted.ties {
+				needLongSearches(t)
+			}
 			m := search(planted.bounds, planted.flaw)
 			if m.breach == "" {
 				t.Fatalf("none of %d states breaks an invariant", len(m.visited))

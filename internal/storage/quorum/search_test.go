@@ -18,7 +18,8 @@ type bounds struct {
 	succeeding                      nodeSet // each succession takes two rollbacks
 	slowDisks                       nodeSet // as leaders, they sync after they have sent
 	terms, entries, rollbacks       uint8
-	writes, splits                  int // in one log, besides each term's first entry
+	ties, beginsTied                bool // the first change may be kept up; the search begins once it is
+	writes, splits                  int  // in one log, besides each term's first entry
 }
 
 func nodesOf(letters string) (set nodeSet) {
@@ -50,6 +51,8 @@ const (
 	survivorGetsAnyVote
 	survivorCopiesAnyLog
 	successorOutranks
+	tieNeedsNoEntry
+	tieOutlastsItsEnd
 	leaderCountsUnsynced
 	pairsNeedNoCatalog
 )
@@ -68,9 +71,10 @@ const (
 // config is one set of members.
 type config struct {
 	base.Descriptor
-	voters  nodeSet
-	next    []uint8
-	reached []bool // [quorum.Reached], by the nodes' states, which have two bits each
+	voters        nodeSet
+	next          []uint8
+	reached       []bool // [quorum.Reached], by the nodes' states, which have two bits each
+	reachedIfTied []bool
 }
 
 func (c *config) reachedBy(survivor, expelled, states int) bool {
@@ -98,7 +102,7 @@ type model struct {
 	states  [200]state // those of the trail
 	trail   []step
 	breach  breach
-	seen    struct{ commitAfterRollback, confirmation, lastVoters bool }
+	seen    struct{ commitAfterRollback, confirmation, lastVoters, tieBroken bool }
 }
 
 // search visits every state within some bounds, or stops at the first that breaks an invariant.
@@ -121,6 +125,12 @@ func search(b bounds, f flaw) *model {
 			from = m.link(from, m.addConfig(after, after))
 		}
 	}
+	if b.beginsTied {
+		m.configs[0] = m.configs[1]
+	} else if b.ties { // the other kind of search ends it
+		m.configs = m.configs[:2]
+		m.configs[1].next = nil
+	}
 	m.steps(new(m.initial()))
 	return m
 }
@@ -138,7 +148,10 @@ func (m *model) addConfig(before, after nodeSet) int {
 		d.Replicas = append(d.Replicas, base.Replica{ID: base.ReplicaID(i), Learner: !was && !will, Joining: !was && will, Leaving: was && !will})
 	}
 	c := config{Descriptor: d, voters: before | after, reached: make([]bool, 1<<(2*m.nodes))}
+	tied := d
+	tied.Tied = true
 	for states := range c.reached {
+		c.reachedIfTied = append(c.reachedIfTied, quorum.Reached(tied, unpack(states)))
 		c.reached[states] = quorum.Reached(d, unpack(states))
 	}
 	m.configs = append(m.configs, c)

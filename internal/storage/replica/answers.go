@@ -177,6 +177,7 @@ func (g *group) isConfirmed(p *peer) bool {
 // isQuorum applies the rule. The descriptor may be a change ahead of Raft's members, which is as if Raft had applied that sooner.
 func (g *group) isQuorum(state func(*peer) quorum.State) bool {
 	d := g.Descriptor()
+	d.Tied = d.Tied && g.countsTie()
 	byNode := func(node base.NodeID) quorum.State {
 		member, _ := d.On(node)
 		if i := slices.IndexFunc(g.peers, func(p *peer) bool { return p.id == member.ID }); i >= 0 {

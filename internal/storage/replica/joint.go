@@ -23,7 +23,7 @@ const settleTicks = 10
 func (g *group) settleMembers() {
 	d := g.Descriptor()
 	pair, partner := g.pair()
-	if !d.IsJoint() && (partner == nil || g.rangeID != base.MetaRange) {
+	if d.Tied || !d.IsJoint() && (partner == nil || g.rangeID != base.MetaRange) {
 		g.ticksUnsettled = 0
 		return
 	}
@@ -60,6 +60,9 @@ func (r *Replica) beginJoint(ctx context.Context, d base.Descriptor, changes ...
 func (r *Replica) endJoint(ctx context.Context, d base.Descriptor) error {
 	if self, _ := d.On(r.host.Node); self.Leaving {
 		return errors.Join(r.HandOver(ctx, 0), ErrNotLeader)
+	}
+	if d.Tied && !r.mayEndTie(d) {
+		return errTieNeeded
 	}
 	return r.proposeJoint(ctx, d, raftpb.ConfChangeV2{})
 }

@@ -67,11 +67,12 @@ type Inquiry struct {
 	mu       sync.Mutex
 	answered map[base.NodeID]bool
 	restarts identity.Restarts
+	tied     map[base.NodeID]base.Descriptor // the meta group, as the confirmed voters that are in a tie have it
 }
 
 // New returns an inquiry that ends with ctx at the latest.
 func New(ctx context.Context, cfg Config) *Inquiry {
-	q := &Inquiry{cfg: cfg, life: ctx, began: time.Now(), vouched: make(chan struct{}, 1), restarts: identity.Restarts{}}
+	q := &Inquiry{cfg: cfg, life: ctx, began: time.Now(), vouched: make(chan struct{}, 1), restarts: identity.Restarts{}, tied: map[base.NodeID]base.Descriptor{}}
 	if cfg.TrustDisks {
 		q.word.Store(int32(settings))
 		q.answeredFor.Store(true)
@@ -118,6 +119,31 @@ func (q *Inquiry) Hear(answers identity.Answers) {
 		q.answered[node] = true
 	}
 	q.restarts.Hear(self, answers)
+	for _, r := range answers {
+		if r.CountsIn != nil && r.CountsIn.Tied && self.Roster.Has(r.Token) && slices.Contains(t.Witnesses, r.Node) {
+			q.tied[r.Node] = *r.CountsIn
+		}
+	}
+}
+
+// hasHeardTie reports whether the nodes that have answered are a quorum of a meta group in a tie, of which this node's own replica knows nothing yet.
+func (q *Inquiry) hasHeardTie() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	state := func(node base.NodeID) quorum.State {
+		if _, confirmed := q.tied[node]; confirmed {
+			return quorum.Confirmed
+		} else if q.answered[node] {
+			return quorum.Unconfirmed
+		}
+		return quorum.Silent
+	}
+	for _, d := range q.tied {
+		if quorum.Reached(d, state) {
+			return true
+		}
+	}
+	return false
 }
 
 // saveFinding lets a full disk stop nothing. The witnesses still know.
@@ -148,7 +174,7 @@ func (q *Inquiry) Run(host *replica.Host, outages *route.Outages) {
 		silent, group := q.silent(meta.StorageNode), host.Replica(base.MetaRange)
 		tables := q.tables.Load() || !slices.ContainsFunc(silent, func(o meta.Node) bool { return !slices.Contains(q.cfg.Book.Down(), o.ID) })
 		presumed.notePartners(host)
-		if tables || q.meta.Load() || group != nil && quorum.Reached(group.Descriptor(), state) {
+		if tables || q.meta.Load() || group != nil && quorum.Reached(group.Descriptor(), state) || q.hasHeardTie() {
 			if !q.meta.Load() {
 				presumed.askExportNodes()
 			}
