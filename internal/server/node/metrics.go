@@ -31,6 +31,12 @@ func (n *node) registerMetrics(m *member) {
 	gauge("store_bytes", "Size of the store on disk.", func() int64 { return m.host.Store.UsedBytes() })
 	gauge("store_history_bytes", "The part of the store that is old versions, freed or not.", func() int64 { return m.host.Store.DiskBytes(statemachine.HistorySpace[0]) })
 	gauge("store_compactions", "Compactions that are running.", func() int64 { return m.host.Store.Metrics().Compact.NumInProgress })
+	gauge("store_preloading", "It is 1 while the row cache is being filled from the files.", func() int64 {
+		if m.host.Store.Preloading() {
+			return 1
+		}
+		return 0
+	})
 	gauge("store_read_amplification", "Files that a point read may have to look in.", func() int64 { return int64(m.host.Store.Metrics().ReadAmp()) })
 	counter("scrub_bytes_total", "What the scrubber has read.", m.scrubber.Read.Load)
 	counter("scrub_passes_total", "Passes over all of the store that the scrubber has finished.", m.scrubber.Passes.Load)

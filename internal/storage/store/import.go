@@ -219,7 +219,7 @@ func (im *Import) commit(excised *pebble.KeyRange) {
 	if im.firstRow != nil {
 		rows := statemachine.Interval{Start: string(im.firstRow), End: string(im.lastRow) + "\x00"}
 		im.store.voidRows(rows)
-		im.store.preloader.add(rows)
+		im.store.preloader.addImported(rows)
 	}
 	im.store.repeats.add(im.outcomes)
 }

@@ -24,6 +24,25 @@ func TestOneMissAfterARestartBringsInEveryRow(t *testing.T) {
 
 	s = open(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 	s.NewBuffer().Get(key(0))
+	mustComeToCache(t, s, rows, key, row)
+}
+
+func TestImportedRowsAreCachedBeforeAnyLookup(t *testing.T) {
+	t.Parallel()
+	const rows = 100
+	key, row := func(i int) string { return fmt.Sprintf("c%03d", i) }, func(i int) string { return fmt.Sprint(i) }
+	s := open(t, vfs.NewMem())
+	im := s.NewImport()
+	for i := range rows {
+		must.Do(im.Set([]byte(key(i)), []byte(row(i))))
+	}
+	must.Do(im.Finish())
+	im.Commit()
+	mustComeToCache(t, s, rows, key, row)
+}
+
+func mustComeToCache(t *testing.T, s *Store, rows int, key, row func(int) string) {
+	t.Helper()
 	began := time.Now()
 	for i := range rows {
 		for ; s.rows.get(key(i)) == nil; time.Sleep(time.Millisecond) {
