@@ -149,6 +149,11 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.LoadTime > 0 { // the partners' grants call for standing copies, so this comes after those
+		if err := AwaitSettled(ctx, w.client, w.env.Cluster, w.env.Logf); err != nil {
+			return nil, err
+		}
+	}
 	resume := func() {}
 	if w.index < w.cfg.LoadWorkers && w.env.Calm != nil {
 		resume = sync.OnceFunc(w.env.Calm())
@@ -176,7 +181,7 @@ func (w *worker) run(ctx context.Context) (*Report, error) {
 	return r, w.judge(ctx, r)
 }
 
-// setUp returns once the tables are ready.
+// setUp returns once the tables are loaded.
 func (w *worker) setUp(ctx context.Context, r *Report) error {
 	r.Nodes = len(w.seen.nodes)
 	for _, n := range w.seen.nodes {
@@ -194,11 +199,10 @@ func (w *worker) setUp(ctx context.Context, r *Report) error {
 		}
 		loaded = loaded || fresh
 	}
-	if !loaded || w.index != 0 {
-		return nil
+	if loaded && w.index == 0 {
+		r.LoadTime = seconds(time.Since(began))
 	}
-	r.LoadTime = seconds(time.Since(began))
-	return AwaitSettled(ctx, w.client, w.env.Cluster, w.env.Logf)
+	return nil
 }
 
 // newPartners returns this worker's share of the partners.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
@@ -13,11 +14,14 @@ import (
 
 const (
 	settleTimeout = 2 * time.Minute
-	// One compaction leads to the next, so the cluster must be seen at rest this many times in a row.
-	settledLooks, lookEvery = 3, 500 * time.Millisecond
+	// One compaction leads to the next, and export nodes look for work every 2 s. So the cluster must be seen at rest this many times in a row.
+	settledLooks, lookEvery = 6, 500 * time.Millisecond
 )
 
-// AwaitSettled waits until a cluster has finished the repairs, seeds and compactions that follow a
+// leftoverGauges are zero once a node has done the work that follows a load.
+var leftoverGauges = []string{"tidemark_store_compactions", "tidemark_store_preloading", "tidemark_observers_missing", "tidemark_export_standing_pending"}
+
+// AwaitSettled waits until a cluster has finished the repairs, seeds, compactions, caching and standing copies that follow a
 // bulk load. Under live traffic they go slowly, and would slow the first baseline, which would make
 // every ratio to it look too good. If they have not ended in two minutes, it logs that and returns.
 func AwaitSettled(ctx context.Context, c *client.Client, cluster client.Config, logf func(string, ...any)) error {
@@ -34,7 +38,7 @@ func AwaitSettled(ctx context.Context, c *client.Client, cluster client.Config, 
 		}
 		for _, n := range status.Nodes {
 			if work == "" && mayHaveKey(cluster.URLs, n) && nodes.isCatchingUp(ctx, n.URL) {
-				work = fmt.Sprintf("node %d is compacting, or lacks observers", n.ID)
+				work = fmt.Sprintf("node %d is still working on the loaded rows", n.ID)
 			}
 		}
 		settled++
@@ -64,7 +68,7 @@ func (d *direct) isCatchingUp(ctx context.Context, url string) bool {
 	}
 	for line := range bytes.Lines(metrics) {
 		name, value, _ := bytes.Cut(bytes.TrimSpace(line), []byte(" "))
-		if (string(name) == "tidemark_store_compactions" || string(name) == "tidemark_observers_missing") && string(value) != "0" {
+		if slices.Contains(leftoverGauges, string(name)) && string(value) != "0" {
 			return true
 		}
 	}

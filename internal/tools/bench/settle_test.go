@@ -15,7 +15,7 @@ import (
 )
 
 // look is what a cluster of one node shows at one time.
-type look struct{ underReplicated, compactions, missingObservers int }
+type look struct{ underReplicated, compactions, missingObservers, preloading, unbuilt int }
 
 // inProcess answers every request however long that takes, so a client that is held up does not repeat one.
 type inProcess struct{ http.Handler }
@@ -39,6 +39,7 @@ func awaitLooks(ctx context.Context, t *testing.T, looks ...look) (int, error) {
 	})
 	mux.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprintf(w, "tidemark_store_bytes 7\ntidemark_store_compactions %d\ntidemark_observers_missing %d\n", current().compactions, current().missingObservers)
+		_, _ = fmt.Fprintf(w, "tidemark_store_preloading %d\ntidemark_export_standing_pending %d\n", current().preloading, current().unbuilt)
 	})
 	node := httptest.NewServer(mux)
 	defer node.Close()
@@ -53,6 +54,7 @@ func TestAClusterIsSettledOnlyAfterSeveralCalmLooksInARow(t *testing.T) {
 	t.Parallel()
 	for name, busy := range map[string]look{
 		"under-replicated": {underReplicated: 1}, "compacting": {compactions: 2}, "lacking observers": {missingObservers: 3},
+		"preloading": {preloading: 1}, "building a standing copy": {unbuilt: 9},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
