@@ -66,6 +66,7 @@ type Governor struct {
 	sawTraffic          atomic.Bool // in this period
 	refused             atomic.Bool // a write was refused in this period
 	limited             atomic.Bool
+	fillsCores          atomic.Bool
 	measureUntil        atomic.Pointer[time.Time]
 	shared              atomic.Uint32 // a [Sharing]
 	writeBytes          atomic.Int64
@@ -156,6 +157,9 @@ func (g *Governor) Send(ctx context.Context, consumer Consumer, bytes int64, wri
 // Limited reports whether there is live traffic to make way for.
 func (g *Governor) Limited() bool { return g.limited.Load() }
 
+// FillsCores reports whether a dedicated node is busy with background work, and has next to no idle cores.
+func (g *Governor) FillsCores() bool { return g.fillsCores.Load() }
+
 // SharesCores reports whether there is live traffic that may run on the node's cores.
 func (g *Governor) SharesCores() bool {
 	return g.Limited() && (g.streams == nil || g.Shared()&SharesCores != 0)
@@ -207,6 +211,7 @@ func (s *samples) take(reuse []time.Duration) []time.Duration {
 func (g *Governor) steer(ctx context.Context, steering *steering) {
 	var reporter reporter
 	var meter idleMeter
+	var demand demandMeter
 	var taken [signals][]time.Duration
 	var lastTraffic time.Time
 	var givingWay bool
@@ -229,6 +234,7 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 			before := diskReads
 			diskReads = g.machine.DiskReads()
 			o.stored, o.readsDisk = float64(g.disk.account())/float64(now.Sub(last)), diskReads-before > lightReadBytes
+			g.fillsCores.Store(demand.note(o.used, g.machine))
 			o.narrow(g.Shared())
 			if givingWay == o.ownCores {
 				givingWay = !o.ownCores

@@ -26,3 +26,26 @@ func (m *idleMeter) read(on Machine) (cores float64, known bool) {
 	}
 	return max(cores, 0), !last.at.IsZero()
 }
+
+// Work fills the cores if it takes at least busyCores, and under spareShare of them are idle.
+const busyCores, spareShare = 0.2, 0.1
+
+// demandMeter finds out whether background work would go faster with more cores.
+type demandMeter struct {
+	idle    idleMeter
+	used    float64 // cores, since the last reading
+	periods int
+	full    bool
+}
+
+// note is told the cores that the work used in each period, and reports whether it filled them at the last reading.
+func (m *demandMeter) note(used float64, on Machine) bool {
+	m.used += used / cpuPeriods
+	m.periods++
+	if m.periods == cpuPeriods {
+		idle, known := m.idle.read(on)
+		m.full = known && m.used >= busyCores && idle < spareShare*float64(runtime.GOMAXPROCS(0))
+		m.used, m.periods = 0, 0
+	}
+	return m.full
+}

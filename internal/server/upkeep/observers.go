@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/replica/observer"
@@ -59,6 +60,15 @@ func (d directory) Room() observer.Room {
 		return observer.RoomForEntries
 	}
 	return observer.NoRoom
+}
+
+// PartnersWait leaves out the building of standing copies, which nobody waits for.
+func (d directory) PartnersWait() bool {
+	if !d.Governor.FillsCores() {
+		return false
+	}
+	view, err := d.View()
+	return err == nil && view.FindServed(func(*meta.Export) bool { return true }) != nil
 }
 
 // shedObserver drops the largest observer of an export node that is short of room, unless one was dropped within a pause.

@@ -53,6 +53,8 @@ func (d *rigDirectory) Assigned() (assigned []base.Descriptor) {
 
 func (d *rigDirectory) Room() observer.Room { return observer.Room(d.room.Load()) }
 
+func (d *rigDirectory) PartnersWait() bool { return false }
+
 type rigFeed struct {
 	*observer.Feed
 	directory *rigDirectory

@@ -68,6 +68,8 @@ type Directory interface {
 	Assigned() []base.Descriptor
 	// Room says what the node's disk can take.
 	Room() Room
+	// PartnersWait reports whether the node's cores are full of work for exports.
+	PartnersWait() bool
 }
 
 // Room is what a disk can take.
@@ -87,12 +89,13 @@ type Feed struct {
 	host      Host
 	directory Directory
 	logger    *slog.Logger
-	steps     *workqueue.Queue[func()] // run by that goroutine, which owns the next four fields
+	steps     *workqueue.Queue[func()] // run by that goroutine, which owns the next five fields
 
 	room      Room
 	observers map[Replica]*tracked
 	sources   map[base.NodeID]*source
 	seeder    seeder
+	delay     delay
 
 	lag atomic.Int64
 }
@@ -100,9 +103,10 @@ type Feed struct {
 // tracked is what a feed knows of one observer.
 type tracked struct {
 	Replica
+	backlog   backlog     // while it is fetching, only the fetch may use this
 	source    base.NodeID // zero if no voter is alive, or there is no room
 	fetching  bool
-	currentAt time.Duration // it has all that its source had applied by then
+	currentAt time.Duration // it has applied all that its source had by then
 	misses    int           // answers that were of no use; each moves it on to the next voter, for fallbackTime
 	missedAt  time.Duration
 	tooOld    int // answers that the log no longer reaches it, since the last that was of use
@@ -124,6 +128,7 @@ type source struct {
 // StartFeed starts a feed, which runs until its host closes.
 func StartFeed(host Host, directory Directory, logger *slog.Logger) *Feed {
 	f := &Feed{host: host, directory: directory, logger: logger, steps: workqueue.New[func()](), sources: map[base.NodeID]*source{}}
+	f.delay.at = host.Now()
 	f.seeder.init(f)
 	host.Go(f.run)
 	return f
@@ -174,6 +179,7 @@ func (f *Feed) run() {
 			f.room = f.directory.Room()
 			f.syncObservers()
 			f.seeder.look()
+			f.delay.advance(f.host.Now(), f.directory.PartnersWait())
 		case <-f.steps.Ready():
 			steps = f.steps.Take(steps)
 			for _, step := range steps {
@@ -191,7 +197,7 @@ func (f *Feed) syncObservers() {
 	for _, r := range f.host.Replicas() {
 		observers[r] = f.observers[r]
 		if observers[r] == nil {
-			observers[r] = &tracked{Replica: r, currentAt: now}
+			observers[r] = &tracked{Replica: r, backlog: backlog{replica: r}, currentAt: now}
 		}
 		f.chooseSource(observers[r], now)
 		lag = max(lag, now-observers[r].currentAt)
@@ -236,8 +242,12 @@ func (f *Feed) fetchWhatIsDue() {
 	now := f.host.Now()
 	bySource := map[base.NodeID][]*tracked{}
 	for _, o := range f.observers { // in no order, so that each gets its turn when an answer has no room for all
-		if !o.fetching && o.source != 0 {
+		switch {
+		case o.fetching:
+		case o.source != 0:
 			bySource[o.source] = append(bySource[o.source], o)
+		case !o.backlog.isEmpty() && f.room != NoRoom: // it may be all that is left of its range
+			f.startApplying(o)
 		}
 	}
 	for node, observers := range bySource {
@@ -254,13 +264,15 @@ func (f *Feed) fetchWhatIsDue() {
 
 func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 	s.fetching = true
-	for _, o := range observers {
-		o.fetching = true
-	}
 	began := f.host.Now()
+	allowances := make([]allowance, len(observers))
+	for i, o := range observers {
+		o.fetching, allowances[i] = true, f.allowanceFor(o, began)
+	}
 	f.host.Go(func() {
 		before := progressOf(observers)
-		answers, err := f.fetch(node, observers)
+		answers, err := f.fetch(node, observers, began)
+		apply(observers, allowances)
 		gained := progressOf(observers) > before
 		f.steps.Push(func() {
 			s.fetching, s.dueAt = false, began+FetchEvery
@@ -272,9 +284,9 @@ func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 				switch answer := answers[o.Descriptor().ID]; {
 				case err != nil || answer != nil && answer.Kind != wire.Tail:
 					f.miss(o, answer != nil && answer.Kind == wire.TooOld)
-				case answer != nil && answer.Commit > o.Progress() && !gained: // it is being removed, and asking again would bring the same answer
+				case answer != nil && answer.Commit > o.backlog.lastIndex() && !gained: // it is being removed, and asking again would bring the same answer
 					f.miss(o, false)
-				case answer != nil && answer.Commit > o.Progress():
+				case answer != nil && answer.Commit > o.backlog.lastIndex():
 					s.dueAt, o.tooOld = began, 0
 				default:
 					o.hasAll(began, answer != nil && len(answer.Entries) > 0)
@@ -284,9 +296,27 @@ func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 	})
 }
 
+// startApplying empties the backlog of an observer that has nobody to fetch from.
+func (f *Feed) startApplying(o *tracked) {
+	o.fetching = true
+	f.host.Go(func() {
+		o.backlog.applyDownTo(allowance{})
+		f.steps.Push(func() { o.fetching = false })
+	})
+}
+
+// allowanceFor says what an observer may leave unapplied. A range that has split off fetches nothing until the split is applied,
+// and its voters' logs move on meanwhile. So nothing is left while any range is without an observer of its own.
+func (f *Feed) allowanceFor(o *tracked, now time.Duration) allowance {
+	if len(o.waiters) > 0 || !f.seeder.complete {
+		return allowance{}
+	}
+	return allowance{after: now - f.delay.length, bytes: min(maxBacklogBytes, maxBacklogsBytes/len(f.observers))}
+}
+
 func progressOf(observers []*tracked) (sum uint64) {
 	for _, o := range observers {
-		sum += o.Progress()
+		sum += o.backlog.lastIndex()
 	}
 	return sum
 }
@@ -297,33 +327,46 @@ func (o *tracked) hasAll(at time.Duration, gaveEntries bool) {
 	if gaveEntries || o.misses == 0 {
 		o.tooOld = 0
 	}
+	if !o.backlog.isEmpty() {
+		o.currentAt = max(o.currentAt, o.backlog.batches[0].fetchedAt-IdleFetchEvery)
+		return
+	}
 	if o.tooOld == 0 {
 		o.currentAt = at
 	}
 	o.release(at)
 }
 
-// fetch asks one node for all of some observers' new entries, and applies them. The answers leave out ranges with no news.
-func (f *Feed) fetch(node base.NodeID, observers []*tracked) (map[base.RangeID]*wire.Message, error) {
+// fetch asks one node for all of some observers' new entries, and adds them to their backlogs. The answers leave out ranges with no news.
+func (f *Feed) fetch(node base.NodeID, observers []*tracked, now time.Duration) (map[base.RangeID]*wire.Message, error) {
 	frame := f.host.NewFrame()
 	for _, o := range observers {
-		applied := o.Applied()
-		frame = wire.Append(frame, o.Descriptor().ID, wire.Tail, &raftpb.Message{Index: applied.Index, LogTerm: applied.Term, Reject: true})
+		last := o.backlog.last()
+		frame = wire.Append(frame, o.Descriptor().ID, wire.Tail, &raftpb.Message{Index: last.Index, LogTerm: last.Term, Reject: true})
 	}
 	list, err := f.host.Ask(node, frame, fetchTime)
 	answers := make(map[base.RangeID]*wire.Message, len(list))
 	for i := range list {
 		answers[list[i].Range] = &list[i]
 	}
-	var workers errgroup.Group
-	workers.SetLimit(2 * runtime.GOMAXPROCS(0)) // some may be waiting for the disk
 	for _, o := range observers {
 		if answer := answers[o.Descriptor().ID]; answer != nil {
-			workers.Go(func() error { o.Follow(answer.Entries); return nil })
+			o.backlog.add(answer.Entries, now)
+		}
+	}
+	return answers, err
+}
+
+// apply brings each observer's backlog within its allowance.
+func apply(observers []*tracked, allowances []allowance) {
+	var workers errgroup.Group
+	workers.SetLimit(2 * runtime.GOMAXPROCS(0)) // some may be waiting for the disk
+	for i, o := range observers {
+		if o.backlog.exceeds(allowances[i]) {
+			workers.Go(func() error { o.backlog.applyDownTo(allowances[i]); return nil })
 		}
 	}
 	_ = workers.Wait()
-	return answers, err
 }
 
 // miss moves an observer on to the next voter. Once it has been told that it is

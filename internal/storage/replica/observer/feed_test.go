@@ -41,6 +41,7 @@ func (o *loneObserver) Remove()                       { o.removed.Add(1) }
 func (o *loneObserver) Voters(base.Key) []base.NodeID { return []base.NodeID{1, 2, 3} }
 func (o *loneObserver) Assigned() []base.Descriptor   { return nil }
 func (o *loneObserver) Room() Room                    { return RoomForEntries }
+func (o *loneObserver) PartnersWait() bool            { return false }
 
 func (o *loneObserver) Ask(to base.NodeID, _ []byte, _ time.Duration) ([]wire.Message, error) {
 	if to != o.hasLog {

@@ -26,6 +26,7 @@ const (
 type seeder struct {
 	feed     *Feed
 	lacking  []base.Descriptor
+	complete bool // each assigned range had an observer of its own at the last look
 	lookedAt time.Duration
 	underWay map[base.NodeID]base.Span     // by source
 	refused  map[base.NodeID]time.Duration // when
@@ -46,10 +47,20 @@ func (f *Feed) Seeded() int64 { return f.seeder.seeded.Load() }
 func (s *seeder) look() {
 	if now := s.feed.host.Now(); now-s.lookedAt >= LookEvery {
 		s.lookedAt = now
-		s.lacking = slices.DeleteFunc(s.feed.directory.Assigned(), func(d base.Descriptor) bool { return !s.feed.host.Lacks(d) })
+		assigned := s.feed.directory.Assigned()
+		s.complete = s.feed.observesAll(assigned)
+		s.lacking = slices.DeleteFunc(assigned, func(d base.Descriptor) bool { return !s.feed.host.Lacks(d) })
 		s.missing.Store(int64(len(s.lacking)))
 		s.startSeeds()
 	}
+}
+
+func (f *Feed) observesAll(ranges []base.Descriptor) bool {
+	observed := make(map[base.RangeID]bool, len(f.observers))
+	for r := range f.observers {
+		observed[r.Descriptor().ID] = true
+	}
+	return !slices.ContainsFunc(ranges, func(d base.Descriptor) bool { return !observed[d.ID] })
 }
 
 func (s *seeder) startSeeds() {
