@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/cespare/xxhash/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
@@ -28,7 +28,7 @@ type lineSum struct {
 }
 
 // sumLine returns the digest of one line, which is given without its LF.
-func sumLine(line []byte) lineSum { return lineSum{xxhash.Sum64(line), int64(len(line)) + 1} }
+func sumLine(line []byte) lineSum { return lineSum{xxh3.Hash(line), int64(len(line)) + 1} }
 
 // sumRow returns the digest of a row, which is given without its last LF. In CSV it may have others.
 func sumRow(row []byte) (d Digest) {
