@@ -306,7 +306,7 @@ func (f *Feed) startApplying(o *tracked) {
 }
 
 // allowanceFor says what an observer may leave unapplied. A range that has split off fetches nothing until the split is applied,
-// and its voters' logs move on meanwhile. So nothing is left while any range is without an observer of its own.
+// and its voters' logs move on meanwhile. So nothing is left while the observers and the range map differ.
 func (f *Feed) allowanceFor(o *tracked, now time.Duration) allowance {
 	if len(o.waiters) > 0 || !f.seeder.complete {
 		return allowance{}

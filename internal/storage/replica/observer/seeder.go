@@ -26,7 +26,7 @@ const (
 type seeder struct {
 	feed     *Feed
 	lacking  []base.Descriptor
-	complete bool // each assigned range had an observer of its own at the last look
+	complete bool // each assigned range had an observer with its own span at the last look
 	lookedAt time.Duration
 	underWay map[base.NodeID]base.Span     // by source
 	refused  map[base.NodeID]time.Duration // when
@@ -56,11 +56,15 @@ func (s *seeder) look() {
 }
 
 func (f *Feed) observesAll(ranges []base.Descriptor) bool {
-	observed := make(map[base.RangeID]bool, len(f.observers))
+	observed := make(map[base.RangeID]base.Span, len(f.observers))
 	for r := range f.observers {
-		observed[r.Descriptor().ID] = true
+		d := r.Descriptor()
+		observed[d.ID] = d.Span
 	}
-	return !slices.ContainsFunc(ranges, func(d base.Descriptor) bool { return !observed[d.ID] })
+	return !slices.ContainsFunc(ranges, func(d base.Descriptor) bool {
+		span, known := observed[d.ID]
+		return !known || span != d.Span
+	})
 }
 
 func (s *seeder) startSeeds() {
