@@ -80,3 +80,7 @@ Under the full load, in three rushes, the longest of 400 requests for exports of
 The 25 to 32 s that the bench had reported for the slowest export was the sizing of a large slice, which it counts as creating.
 
 We had also suspected the heartbeats' catalog and the meta leader's work for exports. Heartbeats already carry only what has changed, and neither is among the top 24 functions of the storage nodes' profile.
+
+## Three seeds
+
+The seeds are 9301, 9302 and 9303, with the command above and the folders on a disk. They were named here before they were run.
