@@ -16,6 +16,9 @@ import (
 // maxDeltaAttempts is how many requests in a row may bring nothing of a reply before the piece is fetched whole.
 const maxDeltaAttempts = 5
 
+// comparingTrips is how many round trips a comparison takes.
+const comparingTrips = 3
+
 var binaryType = []string{"application/octet-stream"}
 
 // earlierCopy is [DownloadOptions.Base]. The fetches take their rows from it in turn. It outlasts a renewal of the export.
@@ -81,11 +84,24 @@ func (e *earlierCopy) appendRows(ctx context.Context, dst []byte, turn *baseTurn
 }
 
 // comparesNext reports whether the next piece is to be compared with an earlier copy.
-func (d *download) comparesNext() bool {
-	if d.base == nil || d.base.exhausted.Load() {
-		return false
+func (d *download) comparesNext(p Piece) bool {
+	compares := d.base != nil && !d.base.exhausted.Load() && (d.base.race == nil || d.base.race.favoursComparing(d.linkRate()))
+	if !compares {
+		p.Bytes = 0
 	}
-	return d.base.race == nil || d.base.race.favoursComparing(d.linkRate())
+	d.compared.Store(p.Bytes)
+	return compares
+}
+
+// comparisonsFor returns how many pieces must be compared at once to fill a link, since each has bytes in flight in only one of its round trips.
+// Each also holds its text, so they are no more than a client can get through in that time.
+func (d *download) comparisonsFor(rate float64, roundTrip time.Duration) int {
+	const textRate = 400e6
+	pieceBytes := d.compared.Load()
+	if pieceBytes == 0 {
+		return 0
+	}
+	return min(comparingTrips*connectionsFor(rate, roundTrip), int(comparingTrips*roundTrip.Seconds()*textRate/float64(pieceBytes)))
 }
 
 // fromBase tries to fill f.data with the verified piece, from the earlier copy and the cells that it lacks.

@@ -190,20 +190,21 @@ func orCancel(cancel context.CancelCauseFunc, work func()) {
 
 // download is what the fetches of one [Client.Download] share.
 type download struct {
-	client  *Client
-	export  Export
-	format  base.Format
-	columns *columns.Decoder       // nil if pieces have to come as text
-	base    *earlierCopy           // nil if there is none
-	path    atomic.Pointer[string] // signed: it must stay out of errors
-	limiter *rate.Limiter          // nil for no limit
-	pace    *pace
-	window  *window
-	link    link
-	wire    *atomic.Int64
-	zstd    bool         // the nodes' frames are of use
-	fetched atomic.Int64 // pieces
-	asked   atomic.Bool  // a request for bytes has started since keepAlive last looked
+	client   *Client
+	export   Export
+	format   base.Format
+	columns  *columns.Decoder       // nil if pieces have to come as text
+	base     *earlierCopy           // nil if there is none
+	path     atomic.Pointer[string] // signed: it must stay out of errors
+	limiter  *rate.Limiter          // nil for no limit
+	pace     *pace
+	window   *window
+	link     link
+	wire     *atomic.Int64
+	zstd     bool         // the nodes' frames are of use
+	fetched  atomic.Int64 // pieces
+	compared atomic.Int64 // the bytes of the last piece that was listed, unless that is fetched whole
+	asked    atomic.Bool  // a request for bytes has started since keepAlive last looked
 
 	gotColumns, batchRefused atomic.Bool
 }
@@ -262,7 +263,7 @@ func (d *download) list(ctx context.Context, group *sync.WaitGroup, offset int64
 			return
 		}
 		f.place = d.window.enter(f.Piece)
-		if d.comparesNext() {
+		if d.comparesNext(f.Piece) {
 			f.turn = d.base.nextTurn()
 		}
 		entered = append(entered, f)

@@ -67,7 +67,7 @@ func (d *download) fitToLink(ctx context.Context) {
 		} else if took >= sampleRoundTrips*roundTrip {
 			rate, since, had = max(float64(has-had)/took.Seconds(), sampleDecay*rate), time.Now(), has
 		}
-		d.window.need(connectionsFor(rate, roundTrip))
+		d.window.need(max(connectionsFor(rate, roundTrip), d.comparisonsFor(rate, roundTrip)))
 	}
 }
 
