@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/export/render"
+	"github.com/quarrytide/tidemark/internal/export/supply"
 	"github.com/quarrytide/tidemark/internal/format/columns"
 	"github.com/quarrytide/tidemark/internal/format/delta"
 	"github.com/quarrytide/tidemark/internal/format/patch"
@@ -46,6 +47,10 @@ func (f *File) SendDelta(
 	} else if p.start != start || p.end != end {
 		return errNotAPiece
 	}
+	if p.isHeader() || len(question) == 0 { // which is how a client of release 0.5 begins, and it then fetches the whole piece
+		announce(piece.Tag{}, 0)
+		return nil
+	}
 	var old *File
 	if instant, named := delta.InstantIn(question); named {
 		old = f.earlier(instant, key)
@@ -53,17 +58,17 @@ func (f *File) SendDelta(
 			question = delta.OutlineQuestion()
 		}
 	}
-	produce := func() (reply, error) { return f.reply(ctx, p, as, question, old) }
-	var reply reply
+	produce := func() (supply.Reply, error) { return f.reply(ctx, p, as, question, old) }
+	var reply supply.Reply
 	err = abandonable(ctx, func() (err error) {
-		reply, err = s.replies.get(ctx, replyID{f.id, p.start, xxh3.Hash128(question)}, produce)
+		reply, err = s.supplier.Reply(ctx, f.request(p, as), question, produce)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	d.reader.digest = &reply.digest
-	tag, rest := piece.Tag{Bytes: int64(len(reply.body)), Sum: uint32(xxh3.Hash(reply.body))}, reply.body
+	d.reader.digest = &reply.Digest
+	tag, rest := piece.Tag{Bytes: int64(len(reply.Body)), Sum: uint32(xxh3.Hash(reply.Body))}, reply.Body
 	if has.Of == tag {
 		rest = rest[has.Bytes:]
 	}
@@ -71,7 +76,7 @@ func (f *File) SendDelta(
 	if err := d.write(ctx, rest); err != nil {
 		return err
 	}
-	if delta.HasCells(question, reply.body) {
+	if delta.HasCells(question, reply.Body) {
 		d.countSent(end - start)
 	}
 	if end < f.Size() {
@@ -81,10 +86,7 @@ func (f *File) SendDelta(
 }
 
 // reply answers a question. old is the instant that it names, if any.
-func (f *File) reply(ctx context.Context, p filePiece, as form, question []byte, old *File) (r reply, err error) {
-	if p.isHeader() || len(question) == 0 { // which is how a client of release 0.5 begins, and it then fetches the whole piece
-		return r, nil
-	}
+func (f *File) reply(ctx context.Context, p filePiece, as form, question []byte, old *File) (r supply.Reply, err error) {
 	answer := func(p *delta.Piece) ([]byte, error) { return p.Reply(question) }
 	if old != nil {
 		if err := f.service.histories.Acquire(ctx, 1); err != nil {
@@ -101,8 +103,8 @@ func (f *File) reply(ctx context.Context, p filePiece, as form, question []byte,
 	var refusal error // an error that a retry would only repeat
 	err = f.retry(ctx, func(round int) error {
 		return f.withText(ctx, p, as, round, func(text []byte, holds piece.Contents) {
-			r.digest = holds.Digest
-			r.body, refusal = f.compare(ctx, text, int(holds.Tag.Bytes), answer)
+			r.Digest = holds.Digest
+			r.Body, refusal = f.compare(ctx, text, int(holds.Tag.Bytes), answer)
 		})
 	})
 	return r, errors.Join(err, refusal)

@@ -165,6 +165,9 @@ func TestPartnersWithOneBaseShareTheComparison(t *testing.T) {
 	n.wireBytes(at, n.withBase())
 	must.Equal(t, "whether the first had pieces decoded", before > 0, true)
 	must.Equal(t, "bytes decoded for the second", n.counted("unpacked_bytes"), before)
+	n.dropCaches()
+	n.wireBytes(at, n.withBase())
+	must.Equal(t, "whether the replies went with the cache", n.counted("unpacked_bytes") > before, true)
 }
 
 func TestASecondNightSurvivesWhatGoesWrong(t *testing.T) {

@@ -52,7 +52,9 @@ func (s *Service) CoolCache() {
 }
 
 // PruneAfter does what a sweep would if so much time passed.
-func (s *Service) PruneAfter(d time.Duration) { s.prune(must.Get(s.source.View()), time.Now().Add(d)) }
+func (s *Service) PruneAfter(d time.Duration) {
+	s.supplier.Prune(must.Get(s.source.View()), time.Now().Add(d))
+}
 
 // StopSweeping leaves pruning to [Service.PruneAfter].
 func (s *Service) StopSweeping() {

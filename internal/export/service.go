@@ -89,7 +89,6 @@ type Service struct {
 	layouts   *layout.Layouts
 	renderer  *render.Renderer
 	supplier  *supply.Supplier
-	replies   *replies
 	partPages *lru.Cache[partPage, meta.Parts]
 
 	entitled       entitlements
@@ -117,17 +116,12 @@ func New(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	replies, err := newReplies(cfg.Memory)
-	if err != nil {
-		return nil, err
-	}
 	partPages, err := lru.New[partPage, meta.Parts](cfg.Memory.Count(keptPartPages))
 	if err != nil {
 		return nil, err
 	}
 	s := &Service{
 		partPages:   partPages,
-		replies:     replies,
 		comparisons: semaphore.NewWeighted(render.Slots(cfg.Memory)),
 		histories:   semaphore.NewWeighted(2 * render.Slots(cfg.Memory)),
 		source:      cfg.Source,
@@ -251,15 +245,8 @@ func (s *Service) sweep(ctx context.Context) {
 			v, _ = s.source.View() // a node that is cut off keeps what it has
 		}
 		if began := time.Now(); v != nil {
-			s.prune(v, began)
+			s.supplier.Prune(v, began)
 			_ = wait.For(ctx, min(sweepRest*time.Since(began), maxSweepRest))
 		}
-	}
-}
-
-func (s *Service) prune(v *meta.View, now time.Time) {
-	s.supplier.Prune(v, now)
-	if len(v.Pins) == 0 {
-		s.replies.clear()
 	}
 }

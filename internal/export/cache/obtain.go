@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/format/patch"
 )
 
 // Obtained is a piece that is in a buffer, or else has been left in the cache.
@@ -19,11 +18,6 @@ func (o Obtained) Left() bool { return o.entry != nil }
 
 // Check reads and checks a piece that has been left in the cache, which forgets it if it is damaged. b is room to work in.
 func (o Obtained) Check(ctx context.Context, b *piece.Buffer) { o.cache.read(ctx, o.entry, b) }
-
-// Index puts into b the index of a piece that has been left in the cache. It reports false if there is none, as for a borrowed piece.
-func (o Obtained) Index(ctx context.Context, b *piece.Buffer) (_ patch.Shape, ok bool) {
-	return o.entry.index, o.entry.index.Total > 0 && o.cache.readIndex(ctx, o.entry, b)
-}
 
 // Find returns a piece if it is in the cache, and leaves it there.
 func (c *Cache) Find(req piece.Request) (_ Obtained, ok bool) {

@@ -61,7 +61,8 @@ type Request struct {
 	Revision    base.Revision
 	Unconverted bool
 
-	SortedBy string `msg:"-"` // see [ID]
+	SortedBy string   `msg:"-"` // see [ID]
+	Question [16]byte `msg:"-"` // likewise
 }
 
 // Part asks for the request's span as a part, or for a chunk of that, unless it has no encoder.
@@ -95,7 +96,7 @@ func (r Request) MaxRowBytes() int64 {
 func (r Request) Piece() ID {
 	return ID{
 		Format: r.Format, Span: r.Span, Columns: r.Columns, Revision: r.Revision, Recipe: r.Recipe, SortedBy: r.SortedBy,
-		Encoder: r.Part.Encoder, Sum: [8]byte(r.Part.SHA256[:]), Chunk: r.Part.Chunk,
+		Encoder: r.Part.Encoder, Sum: [8]byte(r.Part.SHA256[:]), Chunk: r.Part.Chunk, Question: r.Question,
 	}
 }
 

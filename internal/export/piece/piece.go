@@ -23,6 +23,8 @@ type ID struct {
 	Encoder base.Encoder
 	Sum     [8]byte
 	Chunk   int
+	// Question is set for the reply to a client that compares the piece with its earlier copy. It begins the question's SHA-256.
+	Question [16]byte
 }
 
 // TableKeyLen is how much of a key names its table.
