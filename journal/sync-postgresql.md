@@ -25,3 +25,34 @@ That proof is the only thing that correctness rests on. The base, the comparison
 **Column identity.** An export does not name its columns' places. But columns are added only at the end, so one that is out of order or has another type is new. A last column that is dropped and added again with its type looks the same, and only gets its new values.
 
 **A killed sync's backend** keeps its advisory lock until it notices. `client_connection_check_interval` makes that 0.2 s, and the next run waits 3 s for the lock. A run that has lost its own connection ends its earlier backend.
+
+## Times
+
+One node, PostgreSQL 15 and `sync` shared four cores of a busy machine, with their files in memory, `shared_buffers` of 1 GB and no link between them. So these count work, and show nothing of a slow link or disk.
+
+**The worst gap** was a night that changes one column of every row. For 500,000 accounts of 590 bytes it took 18.5 s, where `pull`, `DELETE` and `COPY` took 10.1 s. These are single runs:
+
+| Step | At first | Now | What changed |
+|---|--:|--:|---|
+| Reading the base | 1.1 s | 1.0 s | |
+| Downloading and comparing, as the rest of the time | 8.4 | 3.4 | Two lines were parsed to find their keys. Now their columns are compared as text, and parsed only if a key differs. |
+| `COPY` into the scratch table | 1.8 | 0.3 | It has only the key, and the columns that differ in some row. |
+| `UPDATE` | 6.0 | 5.0 | The same |
+| The proof | 1.1 | 1.1 | |
+
+Then the two builds ran in turn, three times each, on another table, of ledger entries with eight columns. These are the ranges, in seconds:
+
+| Night | 10,000 rows | 1,000,000 rows | Before that change | Bytes on the link |
+|---|--:|--:|--:|--:|
+| `pull` as CSV | 0.21 to 0.22 | 1.6 to 2.4 | | |
+| Then `COPY FREEZE` of that file, and its primary key | 0.11 to 0.12 | 6.0 to 6.5 | | |
+| **`sync`, first night** | 0.33 to 0.37 | **5.6 to 6.5** | 5.5 to 5.9 | 45.9 MB |
+| `sync`, no row changed | 0.25 to 0.27 | 3.8 to 3.9 | 3.7 to 4.0 | 0.2 MB |
+| `sync`, 1% of the rows changed | 0.43 to 1.13 | 6.0 to 6.1 | 6.1 to 6.3 | 1.9 MB |
+| **`sync`, one cell of every row changed** | 0.51 to 1.27 | **16.3 to 16.5** | 24.2 to 25.0 | 2.6 MB |
+| `DELETE` and `COPY` of all rows, after `pull` | 0.16 to 0.18 | 11.2 to 11.8 | | |
+
+A first night, with its proof, takes about what `COPY` alone does, since binary values need no parsing by the server. The small table's later nights are slower than loading it whole, and vary threefold. That was not looked into.
+
+**What stands in the way.** When every row changes, `sync` still takes about 1.2 times as long as `pull`, `DELETE` and `COPY`, which prove nothing and take 17 times the bytes. Nearly half of it is PostgreSQL's `UPDATE`, on one core, which writes a whole new version of each row.
+One transaction is one backend, and only prepared transactions, which are off by default, could share it out. The two reads of the table take a fifth. A lower `fillfactor`, for updates that leave the index alone, was not tried.
