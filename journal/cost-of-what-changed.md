@@ -45,6 +45,27 @@ It did so without a pin too, and in windows with no compaction. In the quietest 
 The counts are firmer. Beyond the control's drift, a pin adds about 6% to the CPU, 0.3 KB to the writing and 6% to the reading. The rest of the growth comes as patches settle in more levels.
 So the earlier ratios of 0.75 to 1.57 may well be the machine's, but five quiet nights are still needed to say so. We found no cause in the store to remove, and none for the miss without a pin: a lookup's p99 is 0.9 ms of those 3.
 
+## Cold reads, narrow rows and old instants
+
+These are three alternating pairs of short nights, with everything on four cores of a busy guest, so the times are rough. The new build has [reading ahead](reading-ahead.md). The stores' files were dropped from the kernel's cache every second.
+
+    tidemark bench --dev 3 --memory-limit 512MiB --rows 200000 --width 1667 --skew 0 --reads 1500 --writes 2000 --partners 1 --drops 0 \
+        --hold 8s --warmup 2s --baseline 10s --after 5s --seed 91 --node-binary BUILD
+
+The seeds were 91 to 93, and the narrow table has `--rows 500000 --width 240`. Every answer was right. Only three of the twelve nights passed: the others were void, or failed a gate of latency, with both builds.
+
+| | Wide, 0.5 | Wide, new | Narrow, 0.5 | Narrow, new |
+|---|---|---|---|---|
+| Baseline's read p50, ms | 0.70, 0.76, 0.75 | 0.65, 0.61, 0.63 | 0.43, 0.40, 0.39 | 0.38, 0.42, 0.43 |
+| Its read p99 | 3.4, 4.2, 5.1 | 3.5, 2.8, 2.8 | 1.8, 1.6, 1.5 | **3.3, 1.9, 1.8** |
+| Its write p99 | 12, 15, 16 | 13, 12, 10 | 8.5, 8.2, 6.6 | **10.9, 8.5, 10.4** |
+| Its storage cores | 2.16, 2.22, 2.08 | 2.10, 2.07, 2.06 | 1.70, 1.66, 1.62 | 1.58, 1.77, 1.71 |
+| The night's read p99, ms | 5.5, 8.5, 5.2 | 4.1, 4.5, 5.3 | 2.3, 2.2, 2.2 | 3.2, 2.0, 2.3 |
+| The wait for the copy, with the hold, s | 22.0, 28.9, 23.0 | 23.6, 22.2, 23.7 | 12.2, 12.9, 11.9 | 11.8, 12.4, 11.8 |
+
+Cold reads of wide rows are no slower, and nor are the exports, though their instants were only 8 s old and the governor paced them.
+**With narrow rows, the baseline's p99 was higher in all three pairs.** The host took more CPU time from the new build in two of them, so a quiet machine should check it.
+
 ## The settlement night
 
     tidemark bench --dev 9 --export-nodes 3 --zones 3 --settlement --kill-zone 1 --kill-after 15s --kill-for 1m \
