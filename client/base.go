@@ -166,8 +166,9 @@ func (f *fetch) askOutline(ctx context.Context, question []byte, reply *packed) 
 // applyChanges reports whether what the node has told from its history makes the piece in f.data.
 func (f *fetch) applyChanges(changes *delta.Outline, old []byte) bool {
 	f.makeRoom()
+	f.check = f.newCheck()
 	var err error
-	*f.data, err = f.base.rows.AppendChanged(*f.data, changes, int(f.Bytes), old)
+	*f.data, err = f.base.rows.AppendChanged(*f.data, changes, int(f.Bytes), old, f.check.AddRows)
 	return err == nil && f.finish()
 }
 
@@ -183,8 +184,9 @@ func (f *fetch) follow(ctx context.Context, plan *delta.Plan, reply *packed) boo
 		}
 	}
 	f.makeRoom()
+	f.check = f.newCheck()
 	var err error
-	*f.data, err = plan.AppendPiece(*f.data, *reply.frames)
+	*f.data, err = plan.AppendPiece(*f.data, *reply.frames, f.check.AddRows)
 	return err == nil
 }
 

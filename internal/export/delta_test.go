@@ -112,7 +112,7 @@ func TestASecondNightShowsNoRowOfAnotherInstant(t *testing.T) {
 		plan := layout.NewBase(bytes.NewReader(nil)).NewPlan(outline, len(want), n.old)
 		must.Do(plan.TakeMatches(ask(plan.MatchQuestion())))
 		question, _ := plan.CellQuestion()
-		must.Equal(t, "whether the piece is right", bytes.Equal(must.Get(plan.AppendPiece(nil, ask(question))), want), true)
+		must.Equal(t, "whether the piece is right", bytes.Equal(must.Get(plan.AppendPiece(nil, ask(question), nil)), want), true)
 		return outline
 	}
 	var outline *delta.Outline

@@ -11,10 +11,12 @@ import (
 const (
 	// windowBytes is more than any row takes in either format.
 	windowBytes = 3 * schema.MaxRowBytes
+	// readBytes are read at once, so that they are still in the processor's cache when they are cut and copied.
+	readBytes = 256 << 10
 	// damagedRows is how many consecutive unreadable rows a search can skip.
 	damagedRows = 4
-	// A copy is given up once so many windows in a row have shown no key, since it may be terabytes of something else.
-	mostBlindWindows = 8
+	// A copy is given up once so much of it in a row has shown no key, since it may be terabytes of something else.
+	mostBlindBytes = 8 * windowBytes
 )
 
 // Base cuts an earlier copy at given keys. It reads the copy once, from the start, and parses only a few of its
@@ -24,7 +26,7 @@ type Base struct {
 	source io.Reader // nil once it has ended, or failed
 	window rows
 	next   int // the first row of the window that has not been passed
-	blind  int // windows since a key was last read
+	blind  int // bytes since a key was last read
 }
 
 // NewBase returns a base that reads a copy's text from source. The copy is in the layout's format, and may have other columns.
@@ -63,7 +65,8 @@ func (b *Base) AppendRows(stop <-chan struct{}, dst, firstKey, lastKey []byte, l
 // search returns the first row of the window, from a given row on, whose key has been reached. A row
 // that cannot be read is treated like the next one that can, and is passed over if there is none.
 func (b *Base) search(from int, reached func(key []byte) bool) int {
-	return from + sort.Search(b.window.len()-from, func(n int) bool {
+	left := b.window.len() - from
+	hasReached := func(n int) bool {
 		for i := from + n; i < min(from+n+damagedRows, b.window.len()); i++ {
 			if key, err := b.keyOf(b.window.at(i)); err == nil {
 				b.blind = 0
@@ -71,7 +74,15 @@ func (b *Base) search(from int, reached func(key []byte) bool) int {
 			}
 		}
 		return false
-	})
+	}
+	// Most windows lie wholly on one side of the key. Two rows say so, since one may be damaged.
+	switch {
+	case left > damagedRows && hasReached(0) && hasReached(1):
+		return from
+	case left > 2*damagedRows && !hasReached(left-1) && !hasReached(left-damagedRows-1):
+		return from + left
+	}
+	return from + sort.Search(left, hasReached)
 }
 
 // fill reads on until the window has a row that has not been passed, and reports whether there is one.
@@ -82,9 +93,9 @@ func (b *Base) fill() bool {
 			unfinished = nil // it is too long to be a row
 		}
 		kept := copy(w.text, unfinished)
-		n, err := io.ReadFull(b.source, w.text[kept:windowBytes])
-		b.blind++
-		if err != nil || b.blind > mostBlindWindows {
+		n, err := io.ReadFull(b.source, w.text[kept:min(2*kept+readBytes, windowBytes)])
+		b.blind += n
+		if err != nil || b.blind > mostBlindBytes {
 			b.source = nil
 		}
 		w.set(b.format, w.text[:kept+n])

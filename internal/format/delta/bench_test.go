@@ -36,7 +36,7 @@ func BenchmarkSecondNight(b *testing.B) {
 		plan := copied.NewPlan(must.Get(l.ReadOutline(ask(OutlineQuestion()), len(piece.text))), len(piece.text), old)
 		must.Do(plan.TakeMatches(ask(plan.MatchQuestion())))
 		question, _ := plan.CellQuestion()
-		made = must.Get(plan.AppendPiece(made[:0], ask(question)))
+		made = must.Get(plan.AppendPiece(made[:0], ask(question), nil))
 		plan.Release()
 	}
 	client()

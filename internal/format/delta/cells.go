@@ -235,9 +235,13 @@ func (r *received) appendNext(dst []byte, from *columns.Lines) []byte {
 	return append(dst, text...)
 }
 
+const watchedRows = 16
+
 // AppendPiece appends the text that the base and the reply to [Plan.CellQuestion] make. A complete plan needs no reply.
-func (p *Plan) AppendPiece(dst, reply []byte) (_ []byte, err error) {
-	r, end := new(received), len(dst)+p.textBytes
+// watch, unless it is nil, is shown all but the last few rows.
+func (p *Plan) AppendPiece(dst, reply []byte, watch columns.Watcher) (_ []byte, err error) {
+	r, end, rowEnds := new(received), len(dst)+p.textBytes, make([]int, 0, watchedRows)
+	watched := len(dst)
 	if !p.Complete() {
 		if r, err = p.unpack(reply); err != nil {
 			return dst, err
@@ -261,6 +265,13 @@ func (p *Plan) AppendPiece(dst, reply []byte) (_ []byte, err error) {
 		}
 		if len(dst) > end || r.scripts.failed {
 			return dst, ErrMalformed
+		}
+		if watch != nil {
+			rowEnds = append(rowEnds, len(dst))
+		}
+		if len(rowEnds) == watchedRows {
+			watch(dst, watched, rowEnds)
+			watched, rowEnds = len(dst), rowEnds[:0]
 		}
 		p.worked(len(p.hot) + 1)
 	}

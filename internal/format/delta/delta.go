@@ -52,14 +52,19 @@ type rows struct {
 // set divides text into rows, and leaves out an unfinished row at the end.
 func (r *rows) set(format base.Format, text []byte) {
 	r.text, r.ends = text, r.ends[:0]
-	for at := 0; ; {
-		n := schema.RowLen(format, text[at:])
-		if n == 0 {
-			return
-		}
-		at += n
-		r.ends = append(r.ends, at)
+	for r.extend(format) {
+		continue
 	}
+}
+
+// extend finds one more row, if the text has one.
+func (r *rows) extend(format base.Format) bool {
+	at := r.start(r.len())
+	n := schema.RowLen(format, r.text[at:])
+	if n > 0 {
+		r.ends = append(r.ends, at+n)
+	}
+	return n > 0
 }
 
 func (r *rows) len() int { return len(r.ends) }

@@ -99,7 +99,7 @@ func follow(plan *Plan, ask func([]byte) []byte) []byte {
 		question, _ := plan.CellQuestion()
 		reply = ask(question)
 	}
-	text, _ := plan.AppendPiece(nil, reply)
+	text, _ := plan.AppendPiece(nil, reply, nil)
 	return text
 }
 
@@ -141,7 +141,7 @@ func fetchFromHistory(l *Layout, earlier []byte, lines [][]byte, pieceRows int) 
 		cost.wire, cost.whole = cost.wire+len(reply), cost.whole+piece.wholeBytes
 		if !o.FromHistory() {
 			cost.wire += piece.wholeBytes
-		} else if !bytes.Equal(must.Get(b.AppendChanged(nil, o, len(piece.text), old)), piece.text) {
+		} else if !bytes.Equal(must.Get(b.AppendChanged(nil, o, len(piece.text), old, nil)), piece.text) {
 			cost.spoilt++
 		}
 	}
@@ -303,7 +303,7 @@ func FuzzMessages(f *testing.F) {
 			return
 		}
 		if o.FromHistory() {
-			_, _ = b.AppendChanged(nil, o, len(piece.text), old)
+			_, _ = b.AppendChanged(nil, o, len(piece.text), old, nil)
 			return
 		}
 		plan := b.NewPlan(o, len(piece.text), old)
@@ -313,7 +313,7 @@ func FuzzMessages(f *testing.F) {
 			return
 		}
 		plan.CellQuestion()
-		if made, _ := plan.AppendPiece(nil, cells); len(made) > 2*len(old)+6*len(piece.text) {
+		if made, _ := plan.AppendPiece(nil, cells, nil); len(made) > 2*len(old)+6*len(piece.text) {
 			t.Fatalf("made %d bytes from %d", len(made), len(old))
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/columns"
 )
 
 // A node that still has the instant of a client's base can ask and answer the other questions by itself, and spare the link their hashes.
@@ -69,7 +70,7 @@ func (p *Piece) converse(plan *Plan) (cells []byte, ok bool) {
 			return nil, false
 		}
 	}
-	text, err := plan.AppendPiece(make([]byte, 0, len(p.text)), cells)
+	text, err := plan.AppendPiece(make([]byte, 0, len(p.text)), cells, nil)
 	return cells, err == nil && bytes.Equal(text, p.text)
 }
 
@@ -96,8 +97,8 @@ func (o *Outline) FromHistory() bool { return o.changes != nil }
 
 // AppendChanged appends the piece of textBytes that an outline [Outline.FromHistory] makes of what [Base.AppendRows] gave for its keys.
 // That is wrong, or fails, unless the base is that instant's. It may be called while the base is being read.
-func (b *Base) AppendChanged(dst []byte, o *Outline, textBytes int, old []byte) ([]byte, error) {
-	p, m := b.bind(o, textBytes, old, func(int) {}), &message{rest: o.changes}
+func (b *Base) AppendChanged(dst []byte, o *Outline, textBytes int, old []byte, watch columns.Watcher) ([]byte, error) {
+	p, m := b.bind(o, textBytes, old, func(int) {}, func(*Plan, []byte) {}), &message{rest: o.changes}
 	defer p.Release()
 	m.count(p.old.len(), p.old.len())
 	p.strategy = strategy{hot: p.readFields(m), chunkBytes: m.count(0, mostChunkBytes)}
@@ -118,5 +119,5 @@ func (b *Base) AppendChanged(dst []byte, o *Outline, textBytes int, old []byte) 
 		return dst, ErrMalformed
 	}
 	p.cut(func([]byte, []hole) {})
-	return p.AppendPiece(dst, m.rest)
+	return p.AppendPiece(dst, m.rest, watch)
 }

@@ -18,7 +18,7 @@ import (
 
 const (
 	// The samples take about one part in sampleShare of the whole piece's bytes on the wire.
-	sampleShare               = 250
+	sampleShare               = 350
 	leastSamples, mostSamples = 6, 64
 	sampleKeyBytes            = 4
 	// The ends of a long value show whether it has changed in some stretch, or all through.

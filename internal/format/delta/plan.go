@@ -35,23 +35,22 @@ func (b *Base) NewPlan(o *Outline, textBytes int, old []byte) *Plan {
 
 // newPlan returns one that lacks its strategy.
 func (b *Base) newPlan(o *Outline, textBytes int, old []byte, worked func(bytes int)) *Plan {
-	p := b.bind(o, textBytes, old, worked)
-	p.keys = resized(p.keys, p.old.len())
-	cells := p.cellsFor(nil)
-	for row := range p.keys {
-		p.split(cells, p.old.at(row))
-		p.keys[row] = p.keyHash(p.old.at(row), cells)
-		worked(len(cells))
-	}
-	return p
+	cells := b.cellsFor(nil)
+	return b.bind(o, textBytes, old, worked, func(p *Plan, line []byte) {
+		p.split(cells, line)
+		p.keys = append(p.keys, p.keyHash(line, cells))
+		worked(len(line) / 32)
+	})
 }
 
-// bind returns a plan that has only the base's rows.
-func (b *Base) bind(o *Outline, textBytes int, old []byte, worked func(bytes int)) *Plan {
+// bind returns a plan that has the base's rows. It shows each to use as it finds it.
+func (b *Base) bind(o *Outline, textBytes int, old []byte, worked func(bytes int), use func(p *Plan, line []byte)) *Plan {
 	p := sparePlans.Get().(*Plan)
-	p.Layout, p.outline, p.textBytes, p.worked = b.Layout, o, textBytes, worked
-	p.old.set(b.format, b.conform(old, MostBaseBytes(textBytes)))
-	p.old.ends = p.old.ends[:min(p.old.len(), mostRowsFactor*o.rows+1<<10)]
+	p.Layout, p.outline, p.textBytes, p.worked, p.keys = b.Layout, o, textBytes, worked, p.keys[:0]
+	p.old = rows{text: b.conform(old, MostBaseBytes(textBytes)), ends: p.old.ends[:0]}
+	for p.old.len() < mostRowsFactor*o.rows+1<<10 && p.old.extend(b.format) {
+		use(p, p.old.at(p.old.len()-1))
+	}
 	return p
 }
 
