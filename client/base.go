@@ -16,6 +16,9 @@ import (
 // maxDeltaAttempts is how many requests in a row may bring nothing of a reply before the piece is fetched whole.
 const maxDeltaAttempts = 5
 
+// leastComparedBytes of text come whole in about the two round trips that comparing adds, on a far link of 20 Mbit/s.
+const leastComparedBytes = 8 << 20
+
 // comparingTrips is how many round trips a comparison takes.
 const comparingTrips = 3
 
@@ -38,10 +41,10 @@ type baseTurn struct {
 	end   chan<- struct{}
 }
 
-// newEarlierCopy returns nil if there is none, or it cannot be used.
+// newEarlierCopy returns nil if there is none, or it is of no use.
 func newEarlierCopy(export Export, opts DownloadOptions) *earlierCopy {
 	table := tableOf(export)
-	if table == nil || opts.Base == nil {
+	if table == nil || opts.Base == nil || opts.BaseIfQuicker && export.Bytes < leastComparedBytes {
 		return nil
 	}
 	e := &earlierCopy{layout: delta.NewLayout(table, formatOf(export)), source: opts.Base}

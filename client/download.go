@@ -52,6 +52,7 @@ type DownloadOptions struct {
 	// the export is of a whole table, the nodes then tell the changes without any comparing. A wrong one costs only time.
 	BaseTS Timestamp
 	// BaseIfQuicker has whole pieces fetched in spite of Base, while the link would bring them clearly sooner than they can be compared.
+	// That is taken to be so for any export of under 8 MiB.
 	BaseIfQuicker bool
 	// WireBytes, if set, has the bytes of the answers for pieces added to it as they arrive, repeats included.
 	WireBytes *atomic.Int64

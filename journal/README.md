@@ -71,7 +71,8 @@ Some entries keep words that the code and the manual no longer use.
 | [columns](columns.md) | Typed columns on the wire | Its way of making Parquet was [replaced](parquet.md). |
 | [render-cost](render-cost.md) | A quicker encoder, voters that only scan, and one block for both formats | |
 | [text-cost](text-cost.md) | One hash for a piece, lines made a column at a time, and longer pieces | |
-| [second-night](second-night.md) | Fetching only the rows that differ from an earlier copy | Its answers now [go on after a cut](long-links.md). |
+| [second-night](second-night.md) | Fetching only the rows that differ from an earlier copy | Replaced by [changed-cells](changed-cells.md). |
+| [changed-cells](changed-cells.md) | Fetching only the cells that differ, by samples, hot fields and chunks, or from history | |
 | [piece-digests](piece-digests.md) | A digest that sees what the checksum misses | The Go client checks most pieces by [one hash](text-cost.md) instead. |
 | [schedules](schedules.md) | One scheduled instant for all partners | |
 | [measured-exports](measured-exports.md) | Exports whose size the write path does not know, and slices that share one scan | |
