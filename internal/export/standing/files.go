@@ -73,7 +73,7 @@ func Open(dir string, scale memory.Scale, log *slog.Logger) (*Files, error) {
 	}
 	for _, entry := range entries {
 		f := &File{Name: entry.Name(), path: filepath.Join(dir, entry.Name())}
-		if f.load() == nil {
+		if filepath.Ext(f.Name) != logExtension && f.load() == nil { // a log ends with a row, which could pass for a header
 			s.insert(f)
 		} else if err := os.RemoveAll(f.path); err != nil {
 			return nil, err

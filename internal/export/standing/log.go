@@ -21,6 +21,8 @@ const (
 	rowWeight = 32
 	// leastWeight is what the log of even the smallest file may have.
 	leastWeight = 256 << 10
+
+	logExtension = ".log"
 )
 
 // Log has the writes to a file's keys, so that an instant finds its changes without a scan. It is a [ranges.Follower], and safe for concurrent use.
@@ -58,7 +60,7 @@ func (s *Files) NextLog(plan *Plan, f *File) *Log {
 }
 
 func (s *Files) register(l *Log) *Log {
-	l.files, l.path = s, s.newPath()+".log"
+	l.files, l.path = s, s.newPath()+logExtension
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.logs[l] = true
@@ -232,7 +234,7 @@ var errEnded = errors.New("the log has ended")
 
 func (l *Log) spill(tail []byte, at int64, write Writer) error {
 	s := l.files
-	frame := piece.Frames(piece.SpareBins.Grow(nil, 0)).Append(len(tail), func(dst []byte) []byte { return append(dst, tail...) })
+	frame := piece.Frames(piece.SpareBins.Grow(nil, int64(len(tail)))).Append(len(tail), func(dst []byte) []byte { return append(dst, tail...) })
 	defer piece.SpareBins.Put(frame)
 	if err := s.write(l.path, frame, at, write); err != nil {
 		return err

@@ -119,6 +119,13 @@ func TestAFileAndItsLogGiveEveryLaterInstant(t *testing.T) {
 	}
 }
 
+func TestALogIsNeverTakenForAFileAfterARestart(t *testing.T) {
+	dir := t.TempDir()
+	_, data := build(planOf(where("tenant")), 0, 3)
+	must.Do(os.WriteFile(dir+"/name"+logExtension, data, 0o600))
+	must.Equal(t, "the bytes and the files", []int{int(open(dir).Bytes()), len(must.Get(os.ReadDir(dir)))}, []int{0, 0})
+}
+
 func TestALogEndsRatherThanGrowOrMislead(t *testing.T) {
 	spill := func(w *written, with Writer) {
 		w.mostHeld = w.held.Load() - 1

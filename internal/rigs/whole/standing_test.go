@@ -253,6 +253,19 @@ func TestAStandingCopyCatchesUpWithWritesThatItWasNotToldOf(t *testing.T) {
 	})
 }
 
+func TestSlicesWaitForNoScanWhenAnExportNodeIsLost(t *testing.T) {
+	runTenanted(t, Options{Storage: 3, Export: 2}, func(s *tenanted) {
+		s.write(tenantIDs / 20)
+		check, both := s.snapshot(), s.Export
+		s.write(tenantIDs / 20)
+		s.Export[0].Kill()
+		s.Export = both[1:] // whose figures count
+		s.mustFold(check)
+		s.Export = both
+		s.Mend()
+	})
+}
+
 func TestADeletedRowSoonLeavesAStandingCopy(t *testing.T) {
 	runTenanted(t, Options{Storage: 1, Export: 1}, func(s *tenanted) {
 		const secret = "Zq7-forget-me-Xw3"
