@@ -57,7 +57,7 @@ const (
 // nanosPerByte is about what each kind of work costs a core.
 var nanosPerByte = [workKinds]float64{
 	Rendering: 6, Formatting: 2.5, Scanning: 3, Passing: 1, Comparing: 2, Inspecting: 1, Unpacking: 1.5, FromCache: 0.3, ToCache: 0.7,
-	Sorting: 5, Packing: 1, Filtering: 1, Measuring: 1.5, Encoding: 7, Standing: 6, Inheriting: 30, Compacting: 15, Beginning: float64(time.Millisecond),
+	Sorting: 5, Packing: 1, Filtering: 1, Measuring: 1.5, Encoding: 7, Standing: 6, Inheriting: 10, Compacting: 15, Beginning: float64(time.Millisecond),
 	ToPeer: float64(governor.SendCost), ToClient: float64(governor.SendCost),
 }
 

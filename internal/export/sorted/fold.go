@@ -37,16 +37,26 @@ type bitmap struct {
 	counts []int32 // of the numbers in the words before each, and then in all
 }
 
-// appendBitmap appends the length and the words of some numbers, which are in order.
-func appendBitmap(dst []byte, numbers []int32) []byte {
+// inheritance is some rows that are consecutive both in a standing batch and at an instant, with their first numbers there.
+type inheritance struct{ standing, here, rows int32 }
+
+func appendFold(dst []byte, all []inheritance) []byte {
+	dst = appendBitmap(dst, all, func(i inheritance) int32 { return i.standing })
+	return appendBitmap(dst, all, func(i inheritance) int32 { return i.here })
+}
+
+// appendBitmap appends the length and the words of some runs of numbers, which are in order.
+func appendBitmap(dst []byte, runs []inheritance, first func(inheritance) int32) []byte {
 	length := 0
-	if len(numbers) > 0 {
-		length = 8 * (int(numbers[len(numbers)-1])/64 + 1)
+	if n := len(runs); n > 0 {
+		length = 8 * int((first(runs[n-1])+runs[n-1].rows+63)/64)
 	}
 	dst = append(binary.AppendUvarint(dst, uint64(length)), make([]byte, length)...)
 	words := dst[len(dst)-length:]
-	for _, n := range numbers {
-		words[n/8] |= 1 << (n % 8)
+	for _, run := range runs {
+		for n, end := first(run), first(run)+run.rows; n < end; n += 8 - n%8 {
+			words[n/8] |= 0xff >> max(8-(end-n), 0) << (n % 8)
+		}
 	}
 	return dst
 }

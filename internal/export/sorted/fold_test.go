@@ -26,13 +26,15 @@ func TestAFoldGivesTheInstantsRowsInKeyOrder(t *testing.T) {
 				want = append(want, row(&own, fmt.Sprint("new ", i)))
 			}
 			if random.IntN(50) == 0 { // as after a scan that has failed
-				row(&own, "wrong")
-				own.Inherit(int32(i))
+				if random.IntN(2) == 0 {
+					row(&own, "wrong")
+				}
+				own.Inherit(int32(i), 3)
 				own.Truncate(len(want))
 			}
 			old := row(&standing, fmt.Sprint("old ", i))
 			if random.IntN(10) >= dead {
-				own.Inherit(int32(i))
+				own.Inherit(int32(i), 1)
 				want = append(want, old)
 			}
 		}

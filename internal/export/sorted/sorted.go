@@ -58,7 +58,8 @@ type Builder struct {
 	bin    []byte
 	packer columnPacker
 
-	kept, inherited []int32 // see [Fold]
+	inheritances []inheritance // see [Fold]
+	inherited    int           // rows in all of those
 }
 
 // placed is where a row lies in data.
@@ -70,7 +71,7 @@ type group struct{ start, end, id, rows int32 }
 // Reset forgets the rows, and keeps the memory.
 func (b *Builder) Reset() {
 	b.data, b.keys, b.rows, b.groups = b.data[:0], b.keys[:0], b.rows[:0], b.groups[:0]
-	b.kept, b.inherited = b.kept[:0], b.inherited[:0]
+	b.inheritances, b.inherited = b.inheritances[:0], 0
 	clear(b.byKey)
 }
 
@@ -80,12 +81,20 @@ func (b *Builder) Expect(rows, bytes int64) {
 }
 
 // Len returns how many rows have been added or inherited.
-func (b *Builder) Len() int { return len(b.rows) + len(b.kept) }
+func (b *Builder) Len() int { return len(b.rows) + b.inherited }
 
 // Truncate forgets all but the first rows.
 func (b *Builder) Truncate(rows int) {
-	inherited, _ := slices.BinarySearch(b.inherited, int32(rows))
-	b.kept, b.inherited, rows = b.kept[:inherited], b.inherited[:inherited], rows-inherited
+	for len(b.inheritances) > 0 {
+		last := &b.inheritances[len(b.inheritances)-1]
+		kept := min(max(int32(rows)-last.here, 0), last.rows)
+		b.inherited, last.rows = b.inherited-int(last.rows-kept), kept
+		if kept > 0 {
+			break
+		}
+		b.inheritances = b.inheritances[:len(b.inheritances)-1]
+	}
+	rows -= b.inherited
 	for _, row := range b.rows[rows:] {
 		b.groups[row.group].rows--
 	}
@@ -100,10 +109,17 @@ func (b *Builder) Add(sortKey []byte, row schema.Row) {
 	b.groups[id].rows++
 }
 
-// Inherit says that the next row in key order is the one with a number in a standing batch.
-func (b *Builder) Inherit(number int32) {
-	b.inherited = append(b.inherited, int32(b.Len()))
-	b.kept = append(b.kept, number)
+// Inherit says that the next rows in key order are so many of a standing batch, from a number on.
+func (b *Builder) Inherit(first, rows int32) {
+	here := int32(b.Len())
+	b.inherited += int(rows)
+	if n := len(b.inheritances); n > 0 {
+		if last := &b.inheritances[n-1]; last.standing+last.rows == first && last.here+last.rows == here {
+			last.rows += rows
+			return
+		}
+	}
+	b.inheritances = append(b.inheritances, inheritance{first, here, rows})
 }
 
 func (b *Builder) key(g group) []byte { return b.keys[g.start:g.end] }
@@ -158,7 +174,7 @@ func (b *Builder) Finish(out *piece.Buffer, worked func(bytes int) error) error 
 }
 
 func (b *Builder) finish(out *piece.Buffer, pack func(dst []byte, rows []placed) []byte, worked func(bytes int) error) error {
-	out.Index = appendBitmap(appendBitmap(out.Index, b.kept), b.inherited)
+	out.Index = appendFold(out.Index, b.inheritances)
 	rows, least := b.sort(), int32(1)
 	if len(b.groups) > mostBins {
 		least += int32(len(rows) / (mostBins / 2))

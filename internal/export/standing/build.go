@@ -17,10 +17,9 @@ type Builder struct {
 	filters []*schema.Filter
 
 	rows, index sorted.Builder
-	ledger      []byte
+	ledger      ledgerWriter
 	made        piece.Buffer
-	prefix      int            // see [Ledger]
-	version     base.Timestamp // the last row's
+	prefix      int // see [Ledger]
 
 	key, scratch, sortKey, entry []byte
 }
@@ -28,11 +27,12 @@ type Builder struct {
 // Begin starts a file that will have the rows of an extent.
 func (b *Builder) Begin(plan *Plan, of base.Extent, asColumns bool) {
 	b.plan, b.header = plan, Header{Kind: plan.Kind, Span: of.Span, Projections: plan.Projections, Columns: asColumns}
-	b.filters, b.ledger = b.filters[:0], b.ledger[:0]
+	b.filters = b.filters[:0]
 	for _, s := range plan.selections {
 		b.filters = append(b.filters, s.NewFilter())
 	}
-	b.key, b.prefix, b.version = []byte(base.RowKey(plan.Kind.Table, nil)), len(of.Span.Prefix()), 0
+	b.key, b.prefix = []byte(base.RowKey(plan.Kind.Table, nil)), len(of.Span.Prefix())
+	b.ledger.reset()
 	b.index.Reset()
 	b.rows.Reset()
 	b.rows.Expect(of.Totals.Rows, of.Totals.In[base.CSV].Bytes)
@@ -46,8 +46,7 @@ func (b *Builder) Add(version base.Timestamp, row schema.Row) {
 	b.header.RowBytes += int64(len(row))
 
 	b.key = table.AppendKey(b.key[:piece.TableKeyLen], row)
-	b.ledger = binary.AppendVarint(appendCounted(b.ledger, b.key[b.prefix:]), int64(version-b.version))
-	b.ledger, b.version = appendSize(b.ledger, whole.In[base.CSV]), version
+	b.ledger.add(b.key[b.prefix:], version, whole.In[base.CSV])
 
 	b.scratch = table.AppendStub(b.scratch[:0], order, row)
 	b.entry = appendCounted(b.entry[:0], b.scratch)
@@ -86,7 +85,8 @@ func (b *Builder) Finish(now time.Time, newest base.Timestamp, giveWay func(), w
 	frame := func(held []byte) {
 		out.Frames = out.Frames.Append(len(held), func(dst []byte) []byte { return append(dst, held...) })
 	}
-	for _, held := range [][]byte{out.Index[:rowsDirectoryEnd], out.Index[rowsDirectoryEnd:], b.ledger} {
+	b.scratch = b.ledger.appendTo(b.scratch[:0])
+	for _, held := range [][]byte{out.Index[:rowsDirectoryEnd], out.Index[rowsDirectoryEnd:], b.scratch} {
 		frame(held)
 		h.Ends = append(h.Ends, int64(len(out.Frames)))
 	}

@@ -4,9 +4,8 @@
 //
 //	file    = rows | index | their two directories | ledger | header | length of the header (4) | mark (8)
 //	entry   = length of stub | stub | (NDJSON's length | its checksum | CSV's length | its checksum) for each projection
-//	ledger  = (length of key | key | version less the last | CSV's length | its checksum) for each row, in key order
 //
-// The rows are a [sorted] batch, in columns if room is short, and the index is another, with an entry for each row. Each other part is one frame.
+// The rows are a [sorted] batch, in columns if room is short, and the index is another, with an entry for each row. The [Ledger] lists the rows in key order. It and each other part is one frame.
 // Numbers are varints, and keys leave out what all of the file's span has in common. While the node runs, a file also has a [Log] of the writes since.
 //
 // Invariants:
@@ -30,7 +29,7 @@ import (
 )
 
 // mark ends a file. It must change with the layout of a file, a sorted batch or a row, and with the text of an export.
-const mark = "TMSTAND2"
+const mark = "TMSTAND3"
 
 const footerBytes = 4 + len(mark)
 

@@ -73,9 +73,12 @@ func (w *written) check(t *testing.T, ts base.Timestamp) {
 	must.Equal(t, "the log serves the instant", ok, true)
 	ledger := must.Get(w.Ledger(w.file, &room))
 	for from := 100; from < 400; from += 100 {
-		must.Do(ledger.Merge(extentOf(from, from+100).Span, changes, func(number int32, csv base.Size) {
-			got = append(got, rowOf(100+int(number)))
-			must.Equal(t, "an inherited row's size", csv, table.Measure(rowOf(100 + int(number))).In[base.CSV])
+		must.Do(ledger.Merge(extentOf(from, from+100).Span, changes, func(some Inherited) {
+			first := 100 + int(some.First)
+			for id := range int(some.Rows) {
+				got = append(got, rowOf(first+id))
+			}
+			must.Equal(t, "the inherited rows' size", some.CSV, extentOf(first, first+int(some.Rows)).Totals.In[base.CSV])
 		}, func(row schema.Row) error {
 			got = append(got, row)
 			return nil

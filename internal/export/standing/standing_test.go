@@ -108,7 +108,7 @@ func TestAnIndexHasEachRowsTotalsByEachProjection(t *testing.T) {
 // A file that an earlier release has left must be read as it was meant, or not at all.
 func TestTheMarkChangesWithTheLayout(t *testing.T) {
 	_, data := build(planOf(where("tenant"), where("tenant", "id", "region")), 0, 1)
-	must.Equal(t, "the file", fmt.Sprintf("%s %.8x", mark, sha256.Sum256(data)), "TMSTAND2 a133fa61bd9962c5")
+	must.Equal(t, "the file", fmt.Sprintf("%s %.8x", mark, sha256.Sum256(data)), "TMSTAND3 91780ca7c9bf8e02")
 }
 
 func TestEveryDamagedByteIsFound(t *testing.T) {

@@ -114,19 +114,19 @@ func (f *folder) merge(ctx context.Context, req piece.Request) (inherited int64,
 		}
 		return f.add(row)
 	})
-	inherit := func(number int32, size base.Size) {
-		f.builder.Inherit(number)
-		req.Done.Add(piece.Tally{Rows: 1, Size: size})
-		inherited += size.Bytes
+	inherit := func(some standing.Inherited) {
+		f.builder.Inherit(some.First, some.Rows)
+		req.Done.Add(piece.Tally{Rows: int64(some.Rows), Size: some.CSV})
+		inherited += some.CSV.Bytes
 	}
 	key := []byte(base.RowKey(req.From.Table(), nil))
 	compare := func(version base.Timestamp, row schema.Row) error {
 		key = f.table.AppendKey(key[:piece.TableKeyLen], row)
-		number, size, found := f.ledger.Find(key, version)
+		same, found := f.ledger.Find(key, version)
 		if !found {
 			return add(row)
 		}
-		inherit(number, size)
+		inherit(same)
 		return nil
 	}
 	if f.writes != nil {
