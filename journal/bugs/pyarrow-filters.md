@@ -16,5 +16,6 @@ This bug is open. **Found by** a model-run tester.
 | Has plain bytes and strings, without Parquet's types | All but the one with a `uuid.UUID`. But DuckDB then reads `BLOB` and `VARCHAR`, and pyarrow gives bytes for UUIDs. |
 
 Only the last makes a plain filter work. It breaks every reader that relies on [the documented types](../../docs/partners.md#column-types), and changes the bytes of parts, whose hashes a running export has already given out. So the fix has to come from pyarrow.
+The files of [`sync`](../sync.md) had no earlier readers, so they have strings, and `week.TestDuckDBPolarsAndPyarrowReadAFolder` filters on those.
 
 **Test.** `e2e.TestPyarrowFiltersOnUUIDsAndDocuments` checks the manual's way, and expects the plain one to fail.
