@@ -270,6 +270,7 @@ func (b *Buffer) Commit() {
 	s.written.Add(int64(bytes))
 	s.unlinker.noteWrites(writes)
 	s.reclaimer.note(deleted)
+	s.reclaimer.noteThinned(thinnedBy(writes))
 	s.reclaimer.shred(b.shredded)
 	s.sweeper.note(marked)
 	if b.history > 0 {

@@ -40,7 +40,7 @@ const (
 	maxDeletions = 1024
 )
 
-// reclaimer gives the disk back after range deletions. Left alone, the database frees only the
+// reclaimer gives the disk back after range deletions, and where rows are [thinned]. Left alone, the database frees only the
 // files that lie wholly under one, in a lower level; the rest waits for writes that may never come.
 //
 // It keeps its work in memory, and finds it again in the store's files after a restart.
@@ -53,11 +53,12 @@ type reclaimer struct {
 	stretchBytes int64 // bounds one compaction, and so the spare disk that it needs
 	edgeBytes    int64 // about how far the files at a stretch's two ends reach beyond it
 
-	mu     sync.Mutex
-	fresh  []statemachine.Interval
-	shreds []shred    // those of fresh that must be compacted, however little that frees
-	taken  []deletion // by the loop, which is gathering or freeing them
-	left   []deletion // not worth freeing when the loop last looked
+	mu      sync.Mutex
+	fresh   []statemachine.Interval
+	thinned []thinned
+	shreds  []shred    // those of fresh that must be compacted, however little that frees
+	taken   []deletion // by the loop, which is gathering or freeing them
+	left    []deletion // not worth freeing when the loop last looked
 
 	sensitive atomic.Pointer[func(statemachine.Interval) bool] // see [Store.ShredDeletionsIf]
 
@@ -86,6 +87,7 @@ func (r *reclaimer) run(ctx context.Context) {
 	r.note(r.store.storedDeletions(ctx))
 	if !r.store.cfg.Damaged {
 		r.shred(r.store.markedShreds())
+		r.noteStoredThinned()
 	}
 	if len(r.store.remnants()) > 0 {
 		r.nudge()
@@ -313,6 +315,9 @@ func (r *reclaimer) gather(ctx context.Context) error {
 		for _, in := range fresh {
 			delete(r.mostGain, in) // the same interval has been deleted again
 			r.waiting, covered, last = append(r.waiting, in), covered+r.store.estimate(in), time.Now()
+		}
+		if gain := r.takeThinned(); gain > 0 {
+			covered, last = covered+gain, time.Now()
 		}
 		quiet := time.Since(last) >= quietAfter && (last.IsZero() || r.store.pacer.restNow(true) == 0)
 		much := (covered >= r.edgeBytes || r.tight()) && (len(fresh) == 0 || time.Since(began) >= burstTime)
