@@ -27,6 +27,7 @@ const (
 	FullTerm       Promise = "an export does not end early"
 	Expiry         Promise = "an export ends in time, and for ever"
 	Unharmed       Promise = "no write or pin waits for an export node"
+	ExactPurge     Promise = "a purge deletes just the rows that match, for good"
 	Healing        Promise = "the cluster heals"
 	Cleanup        Promise = "cleanup takes under 60 s"
 )
