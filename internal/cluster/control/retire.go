@@ -55,6 +55,11 @@ func (l *Leader) retireRanges() bool {
 		return err == nil
 	}
 	l.requestHeartbeats()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, r := range command.Retire { // its keys have been out of use for long enough, so it may join its neighbours at once
+		l.reportOf(r.Range).vacantSince = time.Now().Add(-vacantTime)
+	}
 	return true
 }
 

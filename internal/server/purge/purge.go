@@ -18,10 +18,10 @@ import (
 )
 
 const (
-	// A page, and so a transaction, is small enough for a live request to wait behind it.
-	pageRows, pageBytes = 256, 256 << 10
+	// A page and a transaction are small enough for a live request to wait behind them.
+	pageRows, pageBytes, txnRows = 256, 256 << 10, 32
 	// These are about a core's time, on all replicas together.
-	readCost, deleteCost = 2 * time.Microsecond, 20 * time.Microsecond
+	readCost, deleteCost = 3 * time.Microsecond, 60 * time.Microsecond
 	// mostTries is how often the deletion of one row may lose a race with other writes.
 	mostTries = 8
 )
@@ -89,10 +89,12 @@ func (s *Step) takePage(ctx context.Context, span base.Span) (cost time.Duration
 		if affordable := s.afford(rows); affordable < len(rows) {
 			next, rows, s.Blocked = rows[affordable].Key, rows[:affordable], true
 		}
-		if err := s.delete(ctx, rows, mostTries); err != nil {
-			return 0, err
+		for some := range slices.Chunk(rows, txnRows) {
+			if err := s.delete(ctx, some, mostTries); err != nil {
+				return 0, err
+			}
+			s.Table.Pace(ctx, time.Duration(len(some))*deleteCost) // the step ends only between pages
 		}
-		cost += time.Duration(len(rows)) * deleteCost
 	}
 	s.Matched, s.Rest.Start = s.Matched+int64(len(rows)), next
 	return cost, nil

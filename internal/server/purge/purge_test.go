@@ -115,7 +115,7 @@ func TestARowThatHasStoppedMatchingIsSpared(t *testing.T) {
 
 func TestAConditionOnTheKeyReadsNoOtherRowAndLosesNoRace(t *testing.T) {
 	table := newMemoryTable()
-	table.beforeCommit = func() { table.put(5, 5) }
+	table.beforeCommit = func() { table.put(99, 5) }
 	step := table.stepWhere("id", "<", 100)
 	must.Do(step.Run(t.Context()))
 	must.Equal(t, "deleted, read and left", []int{int(step.Deleted), table.read, len(table.rows)}, []int{100, 100, 900})
