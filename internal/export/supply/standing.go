@@ -181,7 +181,11 @@ func (s *Supplier) mayKeepUp(job upkeep) bool {
 
 func (k *keeper) keepUp(ctx context.Context, job upkeep) (err error) {
 	s := k.Supplier
-	if ctx.Err() != nil || !s.mayKeepUp(job) || job.logOf == nil && !s.standing.HasRoom(sorted.Weight(job.Totals)) {
+	room := sorted.Weight(job.Totals)
+	if s.standing.IsTightFor(k.textBytes) {
+		room /= 2
+	}
+	if ctx.Err() != nil || !s.mayKeepUp(job) || job.logOf == nil && !s.standing.HasRoom(room) {
 		return errPostponed
 	}
 	var log *standing.Log

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"net/http"
 	"os"
@@ -21,6 +22,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/server/node"
+	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 const tenants, tenantIDs = 5, 12_000
@@ -263,6 +265,32 @@ func TestSlicesWaitForNoScanWhenAnExportNodeIsLost(t *testing.T) {
 		s.mustFold(check)
 		s.Export = both
 		s.Mend()
+	})
+}
+
+func TestAStandingCopyIsPackedAsColumnsWhereRoomIsShort(t *testing.T) {
+	runTenanted(t, Options{Storage: 1, Export: 1}, func(s *tenanted) {
+		m, tune := s.Export[0], s.Export[0].Tune
+		m.Tune = func(cfg *node.Config) {
+			tune(cfg)
+			cfg.ExportDiskBytes = 5 << 20
+		}
+		m.Restart()
+		s.write(tenantIDs)
+		s.AwaitWhole()
+		time.Sleep(time.Minute)
+
+		folder, packed := t.TempDir(), 0
+		must.Do(os.CopyFS(folder, os.DirFS(filepath.Dir(s.files()[0]))))
+		must.Get(standing.Open(folder, memory.Scale{}, slog.New(slog.DiscardHandler))).Retain(func(f *standing.File) bool {
+			if f.Columns {
+				packed++
+			}
+			return true
+		})
+		must.Equal(t, "files of columns", packed, len(s.files()))
+		s.write(tenantIDs / 20)
+		s.mustFold(s.snapshot())
 	})
 }
 
