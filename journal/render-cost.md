@@ -96,6 +96,14 @@ The encoder alone, at its best of 25 runs, went from 9.6 to between 5.2 and 6.0 
 Three smaller changes were measured only together with these: a piece's text is no longer kept while it is rendered, escapes are found eight bytes at a time, and planes that look random get no Huffman table.
 The ledger's profile is flat, with 18% in the scan, 26% in text, hashes and splitting into columns, and 41% in packing.
 
+## Fewer passes over words
+
+A piece of 2.5 MB of the ledger has some 200,000 words, and their indexes, as 64-bit integers, pushed the vocabulary out of the processor's cache. They now take 32 bits, and are renumbered as they are split into planes.
+Only a sample of their pairs is counted, and words are listed twelve at a time, without a branch for each. The sizes of the blocks of the three tuned shapes did not change.
+
+`BenchmarkSlicePiece` went from 6.1 to 5.2 s a GB for rows of 400 bytes, and from 6.8 to 5.7 for 1,667, in one run of each on a busy machine. As a multiple of the parts that did not change, the gains were 14% and 5%.
+Without the narrower indexes, the other changes gained only about 3%.
+
 ## When an export node dies
 
 We had guessed that too few voters were at work, and rendering further ahead had not helped. The cause is their total pace. A row was charged over 4 µs,

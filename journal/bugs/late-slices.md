@@ -1,5 +1,5 @@
 # Slices silenced whole copies
-Still open in part. Whole copies now go on beside slices, but slices are as late as they were.
+Still open in part. Whole copies now go on beside slices, and granted slices no longer wait for a scan.
 
 **Found by** [the settlement night with a zone killed](../nights-on-machines.md#the-settlement-night-with-a-zone-killed).
 
@@ -32,6 +32,7 @@ We did not measure the fixes apart. We have not shown that the third cause is wh
 
 ## What is left
 
-An export's length and checksum come before its first byte, so a slice waits for the scan of its whole table. We did not try to shorten [that](../sorting-first.md#what-is-left).
+An export's length and checksum come before its first byte, so a slice waits for the scan of its whole table, unless [a standing copy](../standing-copy.md) and its logs serve it.
+They do so for the columns that grants test, even when an export node is lost, as `whole.TestSlicesWaitForNoScanWhenAnExportNodeIsLost` shows. Other conditions, and clusters without export nodes, still wait.
 Large slices and changes have no slots of their own, so they still wait behind other slices whose batches were lost.
 `export.TestASliceBeginsBeforeItsWholeTableHasBeenScanned` is expected to fail. The night itself is `e2e.TestEveryPartnerMeetsItsDeadlineThoughAZoneIsLost`, which runs only with `TIDEMARK_LATENCY_TEST=1`.

@@ -18,7 +18,7 @@ const (
 )
 
 // Patience returns how long a file may outlast a row before it is built again for that alone, on a node that has so many bytes of NDJSON in its copies.
-// That takes about a twentieth of a core, up to 36 GB.
+// That takes under a twentieth of a core, up to 36 GB.
 func Patience(textBytes int64) time.Duration {
 	return min(time.Minute+time.Duration(textBytes>>20)*5*time.Minute>>10, MaxAge/2)
 }
