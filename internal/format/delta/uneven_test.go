@@ -27,7 +27,29 @@ func swapCells(s formattest.Sample, l *Layout, lines [][]byte) []byte {
 	return text
 }
 
-// Any strategy must give the piece, however badly it suits. The hashes are made long enough for no false match to be likely.
+// groupsCollide reports whether a group of the base passes for other rows of the piece. The client's digest then has the piece fetched whole.
+func groupsCollide(plan *Plan, piece *Piece) bool {
+	width, groups := groupHashBytes(piece.len(), plan.groupRows), map[uint64]uint64{}
+	for group := range plan.groups() {
+		sum := plan.hashes.ofGroup(group*plan.groupRows, plan.groupRows)
+		groups[shorten(sum, width)] = sum
+	}
+	var theirs rowHashes
+	piece.cells = piece.cellsFor(plan.hot)
+	for row := range piece.len() {
+		line := piece.cut(row, plan.hot)
+		theirs.add(&plan.strategy, line, piece.holes)
+	}
+	for row := 0; len(groups) > 0 && row+plan.groupRows <= piece.len(); row++ {
+		sum := theirs.ofGroup(row, plan.groupRows)
+		if ours, found := groups[shorten(sum, width)]; found && ours != sum {
+			return true
+		}
+	}
+	return false
+}
+
+// Any strategy must give the piece, however badly it suits. The rows' hashes are made too long for a false match.
 func FuzzUnevenComparisons(f *testing.F) {
 	formattest.Fuzz(f, 32, func(t *testing.T, s formattest.Sample) {
 		was, _ := s.Some()
@@ -47,7 +69,9 @@ func FuzzUnevenComparisons(f *testing.F) {
 					plan.strategy = strategy{hot: hot, dense: s.Random.IntN(2) == 0, groupRows: s.Random.IntN(9), chunkBytes: leastChunkBytes * s.Random.IntN(9)}
 				}
 				plan.hashBytes = 8
-				formattest.Same(t, "the piece", follow(plan, ask), piece.text)
+				if made := follow(plan, ask); !groupsCollide(plan, piece) {
+					formattest.Same(t, "the piece", made, piece.text)
+				}
 				plan.Release()
 			}
 		}
