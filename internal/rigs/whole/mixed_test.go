@@ -30,6 +30,10 @@ type mixture struct {
 	last               map[*client.Client]lastCopy
 }
 
+func newMixture(c *Cluster) *mixture {
+	return &mixture{Cluster: c, ctx: context.Background(), admin: c.connect(c.key), last: map[*client.Client]lastCopy{}}
+}
+
 // lastCopy is the base of a client's next download, whatever has become of the table or the grant since.
 type lastCopy struct {
 	text string
@@ -53,7 +57,8 @@ const mixedTable = "mixture"
 func TestFeaturesInAnyOrderAgreeWithAModel(t *testing.T) {
 	eachSeed(t, Options{Storage: 3, Export: 1}, func(c *Cluster) {
 		c.Clients.Rest(true)
-		m := &mixture{last: map[*client.Client]lastCopy{}, Cluster: c, ctx: context.Background(), admin: c.connect(c.key), dir: t.TempDir()}
+		m := newMixture(c)
+		m.dir = t.TempDir()
 		defer m.admin.Close()
 		defer c.Clients.BackingUp()()
 		c.check(m.admin.CreateTable(m.ctx, m.table.definition("beside")))

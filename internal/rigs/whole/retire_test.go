@@ -1,7 +1,6 @@
 package whole
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -31,7 +30,7 @@ type queueInstant struct {
 const rowsInRange = 4
 
 func newQueue(c *Cluster) *queue {
-	q := &queue{mixture: &mixture{Cluster: c, ctx: context.Background(), admin: c.connect(c.key)}, rows: map[int]int{}}
+	q := &queue{mixture: newMixture(c), rows: map[int]int{}}
 	c.check(q.admin.CreateTable(q.ctx, modelTable{}.definition(mixedTable)))
 	return q
 }

@@ -1,7 +1,6 @@
 package whole
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -38,7 +37,7 @@ type dossiers struct {
 const dossierRows = 40
 
 func newDossiers(c *Cluster) *dossiers {
-	t := &dossiers{mixture: &mixture{Cluster: c, ctx: context.Background(), admin: c.connect(c.key)}, rows: map[int]dossier{}, rowsAt: map[string]map[int]dossier{}}
+	t := &dossiers{mixture: newMixture(c), rows: map[int]dossier{}, rowsAt: map[string]map[int]dossier{}}
 	def := modelTable{}.definition(mixedTable)
 	for i := range len(dossier{}.texts) {
 		def.Columns = append(def.Columns, client.Column{Name: fmt.Sprint("t", i), Type: "string"})
