@@ -206,6 +206,7 @@ func (c *Client) takeAnswer(n *node, call *call, resp *http.Response) ([]byte, *
 		return nil, f
 	}
 	call.header = resp.Header
+	n.notePace(resp.Header)
 	body, err := readAnswer(resp)
 	if err != nil && (call.usable == nil || !call.usable(body)) {
 		return nil, linkFailure(n, err)

@@ -42,6 +42,7 @@ type node struct {
 	up        atomic.Bool
 	running   atomic.Bool // a node answered its last probe, if only to say that it cannot serve
 	answered  atomic.Bool // a node has answered here at some time, if only a probe
+	slow      atomic.Bool // its last answer said that it is far slower than the others
 	foreign   atomic.Bool // its address leads, from here, to something other than this cluster
 	claim     atomic.Pointer[claim]
 	heard     atomic.Pointer[time.Time] // when it last answered a probe, or sent bytes of a download
@@ -72,6 +73,13 @@ func (n *node) quarantine() {
 func (n *node) noteAnswer() {
 	if !n.answered.Load() {
 		n.answered.Store(true)
+	}
+}
+
+// notePace records whether an answer says that its node is slow.
+func (n *node) notePace(header http.Header) {
+	if _, said := header[base.SlowHeader]; said != n.slow.Load() {
+		n.slow.Store(said)
 	}
 }
 
@@ -155,7 +163,7 @@ func (s *nodeSet) learn(raw string) *node {
 }
 
 // pick chooses the node for an attempt: the preferred one if it is up and has not failed this
-// call, else any such node, else one that is up. If none is, it takes the preferred one or a given one, which may have recovered.
+// call, else any such node, and a slow one last, else one that is up. If none is, it takes the preferred one or a given one, which may have recovered.
 // The few given nodes must not get the calls of all others just when those are too busy to answer probes.
 func (s *nodeSet) pick(preferred *node, failed []*node) *node {
 	fresh := func(n *node) bool { return !slices.Contains(failed, n) }
@@ -172,7 +180,7 @@ func (s *nodeSet) pick(preferred *node, failed []*node) *node {
 		var rank int
 		switch {
 		case s.usable(n):
-			rank = 4
+			rank = s.rankOfUsable(n, fresh(n))
 		case n == preferred && fresh(n) && n.served.Load() > 0 && !n.foreign.Load() && s.isOurs(n, n.claimed().name):
 			rank = 2
 		case n.given:
@@ -194,6 +202,16 @@ func (s *nodeSet) pick(preferred *node, failed []*node) *node {
 		}
 	}
 	return best
+}
+
+// rankOfUsable puts a slow node after the others, but before any that has failed the call. It is probed, so that it can say when it has recovered.
+func (s *nodeSet) rankOfUsable(n *node, fresh bool) int {
+	if n.slow.Load() {
+		s.startProbe(n)
+	} else if fresh {
+		return 5
+	}
+	return 4
 }
 
 // hasOther reports whether some node is up that has not failed this call.
@@ -272,6 +290,9 @@ func (s *nodeSet) runProbe(n *node) {
 	case healthy:
 		n.roundTrip.Store(int64(time.Since(start)))
 		n.probeGap = firstProbeGap
+		if n.slow.Load() {
+			n.probeGap = runningProbeGap
+		}
 		n.noteLife()
 	case n.running.Load():
 		n.probeGap = min(max(2*n.probeGap, firstProbeGap), runningProbeGap)
@@ -327,6 +348,7 @@ func (s *nodeSet) healthy(n *node) bool {
 	s.noteRoundTrip(time.Since(*connected.Load()))
 	body, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes)) // a body that was cut short fails isHealthy
 	healthy := resp.StatusCode == http.StatusOK && isHealthy(body)
+	n.notePace(resp.Header)
 	n.running.Store(healthy || resp.Header.Get(errorHeader) != "")
 	if n.running.Load() {
 		n.noteAnswer()

@@ -39,6 +39,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} replicas must be rebuilt, and at the present pace that takes over an hour."}
 
+      - alert: TidemarkNodeSlow
+        expr: max by (job) (tidemark_cluster_slow_nodes) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} nodes are far slower than the others, and fail /readyz. tidemark nodes names them."}
+
       - alert: TidemarkReplicasLagging
         expr: max by (job) (tidemark_cluster_lagging_replicas) > 0
         for: 15m

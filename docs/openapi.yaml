@@ -18,7 +18,24 @@ paths:
           description: It can.
           headers:
             Tidemark-Cluster: {description: "The name of the node's cluster, which every answer has. A request that names another gets 503.", schema: {type: string}}
+            Tidemark-Slow: {description: "It is true if the node is far slower than the others. Other answers have it too.", schema: {type: string}}
             Tidemark-Time: {description: "The cluster's time in microseconds, for Tidemark-Sent.", schema: {type: string}}
+          content:
+            application/json:
+              schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /readyz:
+    get:
+      operationId: readiness
+      summary: Say whether this node should be sent new calls
+      description: It fails as /healthz does, and also if the node is slow or cannot reach a majority of the meta group. Such a node goes on with the calls that it has.
+      security: []
+      parameters:
+        - {name: drain, in: query, description: "The status by which a node that still serves says that it is not ready.", schema: {type: integer, enum: [404, 503], default: 503}}
+      responses:
+        "200":
+          description: It should.
           content:
             application/json:
               schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}

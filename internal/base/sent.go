@@ -20,6 +20,9 @@ const FirstSentHeader = "Tidemark-First-Sent"
 // SettledHeader is "true" on a 413 that is recorded as its transaction's outcome. Any other 413 says nothing of an earlier copy.
 const SettledHeader = "Tidemark-Settled"
 
+// SlowHeader is "true" on the answers of a node that is far slower than the others.
+const SlowHeader = "Tidemark-Slow"
+
 // A transaction is applied at most once because its outcome is kept for longer than all of the other times here together.
 // The logs are replayed by RequestLifetime, LongestFlight and OutcomeLifetime, so changing one of those changes the disk format.
 const (

@@ -98,6 +98,7 @@ type Leader struct {
 	sizes     tableSizes                     // follows ranges
 	yielding  []meta.ExportID                // replaced, and never changed
 	triage    forecast.Triage[meta.ExportID] // only [Leader.chooseYielding] uses it, and without mu
+	ailing    []base.NodeID                  // see [slowness.ailing]
 	outages   OutageList
 	backlogs  backlogLog
 	news      []meta.Range // not yet in the replicated map

@@ -124,7 +124,8 @@ func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
 		r, crashed := l.nodes[n.ID], slices.Contains(l.crashed, n.ID)
 		nodes = append(nodes, placement.Node{
 			ID: n.ID, Zone: n.Zone, Up: r != nil && l.up(n) && !crashed, Crashed: crashed, Removed: !n.Staying(), Leaving: l.leaving(n), Full: r != nil && (PressureOf(r.load) >= NoNewPins || r.load.Damaged),
-			Yields: n.Yield() != "", Silent: l.isSilent(n), Lost: n.Lost, Exports: exports, Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
+			Yields: n.Yield() != "", Slow: n.Slow, Ailing: n.Slow && slices.Contains(l.ailing, n.ID),
+			Silent: l.isSilent(n), Lost: n.Lost, Exports: exports, Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
 		})
 	}
 	return nodes

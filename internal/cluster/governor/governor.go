@@ -63,6 +63,8 @@ type Governor struct {
 	standIn             *rate.Limiter
 	streams             *streams // nil unless the node is dedicated
 	samples             [signals]samples
+	origin              time.Time
+	freezes, stuckSyncs stoppages
 	sawTraffic          atomic.Bool // in this period
 	refused             atomic.Bool // a write was refused in this period
 	limited             atomic.Bool
@@ -81,7 +83,7 @@ type samples struct {
 
 // Start runs a governor until ctx ends.
 func Start(ctx context.Context, cfg Config) *Governor {
-	g := &Governor{machine: cmp.Or[Machine](cfg.Machine, ThisMachine{})}
+	g := &Governor{machine: cmp.Or[Machine](cfg.Machine, ThisMachine{}), origin: time.Now()}
 	g.queue.init()
 	g.link.init()
 	g.disk.init()
@@ -167,8 +169,12 @@ func (g *Governor) SharesCores() bool {
 
 // Observe records one latency.
 func (g *Governor) Observe(signal Signal, latency time.Duration) {
-	if signal == Read {
+	switch signal {
+	case Read:
 		g.NoteTraffic()
+	case Sync:
+		g.stuckSyncs.note(time.Since(g.origin), latency)
+	default:
 	}
 	s := &g.samples[signal]
 	s.mu.Lock()
@@ -198,7 +204,11 @@ func (g *Governor) Refused() {
 }
 
 // Report returns the latest figures.
-func (g *Governor) Report() Report { return *g.report.Load() }
+func (g *Governor) Report() Report {
+	report, now := *g.report.Load(), time.Since(g.origin)
+	report.Stall, report.Sync = max(report.Stall, g.freezes.meanWait(now)), max(report.Sync, g.stuckSyncs.meanWait(now))
+	return report
+}
 
 func (s *samples) take(reuse []time.Duration) []time.Duration {
 	s.mu.Lock()
@@ -212,6 +222,7 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 	var reporter reporter
 	var meter idleMeter
 	var demand demandMeter
+	var theft theftMeter
 	var taken [signals][]time.Duration
 	var lastTraffic time.Time
 	var givingWay bool
@@ -268,6 +279,7 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 		}
 		if report, ready := reporter.add(taken, o.used); ready {
 			steering.explain(&report, pace)
+			report.Stolen = theft.read(g.machine.CPU())
 			g.report.Store(&report)
 		}
 		last = now
@@ -291,6 +303,7 @@ func (g *Governor) probe(ctx context.Context) {
 		pause := probeEvery/2 + rand.N(probeEvery)
 		began := time.Now()
 		alarm.Sleep(pause)
+		g.freezes.note(time.Since(g.origin), time.Since(began)-pause)
 		// Requests would have kept coming during a stall, and each would have waited for the rest of it.
 		for late := min(max(time.Since(began)-pause, 1), period); late > 0; late -= probeEvery {
 			g.Observe(Wake, late)

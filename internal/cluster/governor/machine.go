@@ -15,6 +15,8 @@ type Machine interface {
 	DiskReads() int64
 	// IdleTime returns for how long the process's cores have been idle in all, if that is known.
 	IdleTime() (time.Duration, bool)
+	// CPU returns the times of all of the machine's cores, or zeros if those are not known.
+	CPU() host.CPU
 	// Footprint returns the footprint of the process, whose files are in dir.
 	Footprint(dir string) Footprint
 	// GiveWay does what [host.GiveWay] does.
@@ -34,6 +36,12 @@ func (ThisMachine) DiskReads() int64 { return host.DiskReads() }
 
 // IdleTime implements [Machine].
 func (ThisMachine) IdleTime() (time.Duration, bool) { return machineIdleTime() }
+
+// CPU implements [Machine].
+func (ThisMachine) CPU() host.CPU {
+	cpu, _ := host.ReadCPU() // zeros without /proc
+	return cpu
+}
 
 // Footprint implements [Machine].
 func (ThisMachine) Footprint(dir string) Footprint { return FindFootprint(dir) }

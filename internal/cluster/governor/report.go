@@ -16,7 +16,9 @@ type Report struct {
 	BaselineP99 time.Duration // the same, when no background work last ran
 	// Stall is the mean wait of a request for its handler, and Sync the median sync of the log.
 	// Each is the lower of this report's and the last one's, so that one bad moment does not show.
+	// Each is at least what [stoppages] have cost a request, up to the moment at which the report is read.
 	Stall, Sync time.Duration
+	Stolen      float64 // the part of the CPU time that the machine wanted, and its host withheld
 	Share       float64 // the cores that background work may use; negative for no limit
 	Used        float64
 	Crowded     bool // live traffic has held background work near the lowest pace for crowdedPeriods

@@ -10718,8 +10718,8 @@ func (z *LeaseID) Msgsize() (s int) {
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(32)
-	var zb0001Mask uint32 /* 32 bits */
+	zb0001Len := uint32(33)
+	var zb0001Mask uint64 /* 33 bits */
 	_ = zb0001Mask
 	if z.Damaged == false {
 		zb0001Len--
@@ -10752,6 +10752,10 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Unmended == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
+	}
+	if z.Stolen == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -10906,6 +10910,11 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+			// string "Stolen"
+			o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x6c, 0x65, 0x6e)
+			o = msgp.AppendFloat64(o, z.Stolen)
 		}
 	}
 	return
@@ -11211,6 +11220,12 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Stolen":
+			z.Stolen, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stolen")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11233,6 +11248,7 @@ func (z *Load) Msgsize() (s int) {
 	for za0002 := range z.Unmended {
 		s += z.Unmended[za0002].Msgsize()
 	}
+	s += 7 + msgp.Float64Size
 	return
 }
 

@@ -126,6 +126,8 @@ type Load struct {
 	Stateless []base.RangeID `msg:",omitempty"`
 	// Unmended has the ranges of which it has rows in bad blocks, and has failed to get those from its peers.
 	Unmended []base.RangeID `msg:",omitempty" since:"5"`
+	// Stolen is as in the governor's report. It is zero where Stall is.
+	Stolen float64 `msg:",omitempty" since:"6"`
 }
 
 // SecretIDs name the secret that a node uses, and any other that it accepts.

@@ -42,9 +42,12 @@ func (p *planner) ableToVote(r Range) (able []base.NodeID) {
 			able = append(able, n.ID)
 		}
 	}
+	burdened := p.needsAiling(r)
+	shunned := func(node base.NodeID) bool { return burdened && p.nodes[node].Slow }
 	slices.SortStableFunc(able, func(a, b base.NodeID) int {
 		return cmp.Or(
-			trueFirst(a == r.Leader, b == r.Leader), trueFirst(slices.Contains(voters, a), slices.Contains(voters, b)), trueFirst(p.nodes[a].Up, p.nodes[b].Up),
+			trueFirst(a == r.Leader, b == r.Leader), trueFirst(!shunned(a), !shunned(b)),
+			trueFirst(slices.Contains(voters, a), slices.Contains(voters, b)), trueFirst(p.nodes[a].Up, p.nodes[b].Up),
 			trueFirst(slices.Contains(members, a), slices.Contains(members, b)), p.replicas(a)-p.replicas(b),
 		)
 	})

@@ -26,6 +26,8 @@ type Node struct {
 	Exports bool // partners are downloading its rows, from it or from export nodes
 	Choked  bool // so full that it takes no writes
 	Yields  bool // it should lead nothing
+	Slow    bool // it is far slower than the others
+	Ailing  bool // it is slow, and has stayed so without its leaderships
 }
 
 // takes reports whether the node may be given more.
@@ -137,6 +139,9 @@ func Plan(sets Sets, live Liveness, nodes []Node, ranges []Range) []Move {
 			p.idle[n] = p.hasSoundVoters(r)
 			p.steady[n] = p.idle[n] && r.Descriptor.Voters() == len(r.Descriptor.Replicas)
 		}
+	}
+	if !slices.ContainsFunc(p.moves, func(m Move) bool { return m.Add != 0 }) {
+		p.relieveAiling()
 	}
 	// Moves that only improve the balance must not compete with those that restore a range's replicas.
 	repairing := slices.ContainsFunc(p.moves, func(m Move) bool { return m.Add != 0 }) ||

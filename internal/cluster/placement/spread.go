@@ -208,12 +208,12 @@ func (p *planner) uncrowd(r Range) (Move, bool) {
 	return Move{}, false
 }
 
-// moveTo returns the move of a range to some nodes. Neighbours on the ring are led by the first of them.
+// moveTo returns the move of a range to some nodes. Neighbours on the ring are led by the first of them, unless that should lead nothing.
 func (p *planner) moveTo(r Range, nodes []base.NodeID, neighbours bool) Move {
-	m := Move{Set: slices.Clone(nodes), Swaps: !neighbours}
+	m := Move{Set: slices.Clone(nodes), Swaps: !neighbours || p.nodes[nodes[0]].Yields}
 	if m.Swaps {
 		slices.SortStableFunc(m.Set, func(a, b base.NodeID) int {
-			return cmp.Or(trueFirst(a == r.Leader, b == r.Leader), cmp.Compare(p.led[a], p.led[b]))
+			return cmp.Or(trueFirst(!p.nodes[a].Yields, !p.nodes[b].Yields), trueFirst(a == r.Leader, b == r.Leader), cmp.Compare(p.led[a], p.led[b]))
 		})
 	}
 	m.Leavers = p.leaversFor(r, m.Set)

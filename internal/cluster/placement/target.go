@@ -85,6 +85,9 @@ func (p *planner) candidate(r Range, replaced base.NodeID) base.NodeID {
 		}
 		targets = append(targets, t)
 	}
+	if ailing := func(t target) bool { return p.nodes[t.node].Ailing }; slices.ContainsFunc(targets, func(t target) bool { return !ailing(t) }) {
+		targets = slices.DeleteFunc(targets, ailing)
+	}
 	switch voters := p.liveVoters(r); {
 	case len(targets) == 0:
 		return 0

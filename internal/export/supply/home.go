@@ -26,7 +26,15 @@ func homeName(id piece.ID) string { return string(id.Recipe) + string(id.Span.St
 // fitNodes returns the live nodes that this one has no reason to avoid.
 func (s *Supplier) fitNodes() []meta.Node {
 	unfit := func(n meta.Node) bool { return s.peers.suspects(n) || n.ID == s.source.Self() && s.isCramped() }
-	return slices.DeleteFunc(slices.Clone(s.source.LiveNodes()), unfit)
+	return withoutSlow(slices.DeleteFunc(slices.Clone(s.source.LiveNodes()), unfit))
+}
+
+// withoutSlow deletes the export nodes that are slow, if another can do their work. Even a slow one does more than a storage node may.
+func withoutSlow(nodes []meta.Node) []meta.Node {
+	if !slices.ContainsFunc(nodes, func(n meta.Node) bool { return n.Role == meta.ExportNode && n.Staying() && !n.Slow }) {
+		return nodes
+	}
+	return slices.DeleteFunc(nodes, func(n meta.Node) bool { return n.Role == meta.ExportNode && n.Slow })
 }
 
 // isCramped reports whether this is an export node that has no room for a cache, and shares cores with live traffic.

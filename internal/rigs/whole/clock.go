@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
+	system "github.com/quarrytide/tidemark/internal/system/host"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -92,6 +93,7 @@ type idleCores struct{}
 
 func (idleCores) ProcessCPU() time.Duration           { return 0 }
 func (idleCores) DiskReads() int64                    { return 0 }
+func (idleCores) CPU() system.CPU                     { return system.CPU{} }
 func (idleCores) IdleTime() (time.Duration, bool)     { return 0, false }
 func (idleCores) Footprint(string) governor.Footprint { return governor.Footprint{} }
 func (idleCores) GiveWay(bool)                        {}

@@ -42,6 +42,8 @@ type Directory interface {
 	// Refresh returns a view that shows every change made before the call.
 	// Use it before saying that a table, key or export does not exist.
 	Refresh(ctx context.Context) (*meta.View, error)
+	// ReachesMetaGroup reports whether the node's links to a majority of the meta group work, as far as it knows.
+	ReachesMetaGroup() bool
 	// LiveNodes returns the nodes that are up, in id order.
 	LiveNodes() []meta.Node
 	// Ranges returns a table's ranges in key order, as far as this node knows them.

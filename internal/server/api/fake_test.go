@@ -35,6 +35,8 @@ type fakeCluster struct {
 	refuses func() // if set, Commit finds no earlier outcome for a refused transaction, and calls it
 }
 
+func (*fakeCluster) ReachesMetaGroup() bool { return true }
+
 func (f *fakeCluster) set(change func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -10,13 +10,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 )
 
-func (s *server) health(c *call) error {
-	if _, err := s.Cluster.View(); err != nil {
-		return err
-	}
-	return c.reply(http.StatusOK, map[string]string{"status": "ok"})
-}
-
 // operated is [server.refreshed] for a route that also takes the cluster's secret, which needs no view.
 func (s *server) operated(handle func(*call) error) func(*call) error {
 	return func(c *call) error {

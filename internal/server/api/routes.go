@@ -65,6 +65,7 @@ func (s *server) routes() []route {
 		{pattern: "GET /status.css", handle: stock(statuspage.Style)},
 		{pattern: "GET /status.js", handle: stock(statuspage.Script)},
 		{pattern: "GET /healthz", handle: s.health},
+		{pattern: "GET /readyz", handle: s.readiness},
 		{pattern: "POST /v1/init", handle: s.initCluster},
 		{pattern: "GET /v1/public-key", handle: s.getPublicKey},
 

@@ -223,6 +223,7 @@ func (s *server) serve(c *call, route *route) (err error) {
 	default:
 		return route.handle(c)
 	}
+	s.sayIfSlow(c)
 	c.usesExport = route.usesExport(c.r)
 	defer func() { s.noteRefusal(c, route, err) }()
 	conn := listener.ConnOf(c.r)

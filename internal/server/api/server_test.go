@@ -43,7 +43,7 @@ func TestRoles(t *testing.T) {
 		"writer":  regexp.MustCompile(`^(GET /v1/tables(/ledger(/ranges|/rows?)?)?|POST /v1/(txn|read)|GET /v1/stream|POST .*/(split|count|delete-rows))$`),
 		"partner": regexp.MustCompile(`^(\w+ /v1/exports.*|GET /v1/(deliveries|snapshots|schedules/ledger|tables|tables/ledger))$`),
 	}
-	public := []string{"GET /", "GET /status.css", "GET /status.js", "GET /healthz", "POST /v1/init", "GET /v1/public-key"}
+	public := []string{"GET /", "GET /status.css", "GET /status.js", "GET /healthz", "GET /readyz", "POST /v1/init", "GET /v1/public-key"}
 	for role, mayCall := range allowed {
 		user := n.withNewKey(`{"name":"` + role + `","role":"` + role + `","tables":["ledger"]}`)
 		for _, r := range n.server.routes() {
@@ -274,4 +274,19 @@ func TestAdministration(t *testing.T) {
 	n.cluster.CutOff.Store(true)
 	n.as("").do("GET", "/healthz", "").wantError(503, base.Unavailable, "cut off").wantHeader("Retry-After", "1")
 	n.do("GET", "/v1/tables/ledger/row?id=1", "").wantError(503, base.Unavailable, "cut off")
+}
+
+func TestASlowNodeIsHealthyButNotReady(t *testing.T) {
+	n := startNode(t, smallTable)
+	n.as("").do("GET", "/readyz", "").want(200)
+	n.cluster.data.Change(func(c *meta.Catalog) {
+		for i := range c.Nodes {
+			c.Nodes[i].Slow = true
+		}
+	})
+	n.as("").do("GET", "/readyz", "").wantError(503, base.Unavailable, "slower")
+	n.as("").do("GET", "/readyz?drain=404", "").wantError(404, base.NotFound, "slower")
+	n.as("").do("GET", "/healthz", "").want(200).wantHeader(base.SlowHeader, "true")
+	n.cluster.CutOff.Store(true)
+	n.as("").do("GET", "/readyz?drain=404", "").wantError(503, base.Unavailable, "cut off")
 }

@@ -34,7 +34,7 @@ func (s *server) downloadRoots(v *meta.View, e *meta.Export) (urls []string) {
 // downloadNodes lists the nodes that serve exports, and then one storage node if those are export nodes.
 // It begins with this node if that is one of them, and otherwise with one that the export's id picks.
 // The others follow in a circle, so that the clients of a large cluster do not all fall back on the same few,
-// but the zones take turns, so that a client soon leaves one that is lost. Nodes that share a public URL appear once.
+// but the zones take turns, so that a client soon leaves one that is lost. Nodes that share a public URL appear once, and slow export nodes follow the others.
 func downloadNodes(live []meta.Node, self base.NodeID, export meta.ExportID) (chosen []meta.Node) {
 	turns := map[string]int{}
 	add := func(nodes []meta.Node, most int) {
@@ -49,13 +49,17 @@ func downloadNodes(live []meta.Node, self base.NodeID, export meta.ExportID) (ch
 		}
 	}
 	if exporters := meta.Exporters(live); len(exporters) > 0 && exporters[0].Role == meta.ExportNode {
-		add(exporters, maxURLs-1)
-		live = slices.DeleteFunc(meta.StorageNode.Among(live), func(n meta.Node) bool {
-			return slices.ContainsFunc(chosen, func(c meta.Node) bool { return c.PartnerURL() == n.PartnerURL() })
-		})
+		add(slices.DeleteFunc(slices.Clone(exporters), func(n meta.Node) bool { return n.Slow }), maxURLs-1)
+		add(slices.DeleteFunc(exporters, func(n meta.Node) bool { return !n.Slow || shares(chosen, n) }), maxURLs-1)
+		live = slices.DeleteFunc(meta.StorageNode.Among(live), func(n meta.Node) bool { return shares(chosen, n) })
 		add(live, len(chosen)+1)
 	} else {
 		add(exporters, maxURLs)
 	}
 	return chosen
+}
+
+// shares reports whether a node has the public URL of one of some others.
+func shares(others []meta.Node, n meta.Node) bool {
+	return slices.ContainsFunc(others, func(other meta.Node) bool { return other.PartnerURL() == n.PartnerURL() })
 }

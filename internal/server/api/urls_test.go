@@ -28,3 +28,8 @@ func TestAnExportsURLsGoThroughTheZonesInTurn(t *testing.T) {
 		must.Equal(t, "the order of "+nodes, string(got), want)
 	}
 }
+
+func TestAnExportsURLsBeginWithNoSlowExportNode(t *testing.T) {
+	live := []meta.Node{{ID: 1, Role: meta.ExportNode, URL: "http://a", Slow: true}, {ID: 2, Role: meta.ExportNode, URL: "http://b"}, {ID: 3, URL: "http://c"}}
+	must.Equal(t, "the order", downloadNodes(live, 1, ""), []meta.Node{live[1], live[0], live[2]})
+}

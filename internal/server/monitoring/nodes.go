@@ -15,6 +15,7 @@ var nodeGauges = []struct {
 	desc *prometheus.Desc
 	fold func(soFar float64, n *meta.NodeUsage) float64
 }{
+	{clusterDesc("slow_nodes", "Nodes that are far slower than the others, and not cordoned."), count(func(n *meta.NodeUsage) bool { return n.Yield == meta.Slow })},
 	{clusterDesc("cordoned_nodes", "Nodes that are cordoned."), count(func(n *meta.NodeUsage) bool { return n.CordonLeft > 0 })},
 	{clusterDesc("cordoned_down_nodes", "Those of them that are down."), count(func(n *meta.NodeUsage) bool { return n.CordonLeft > 0 && n.State == meta.Down })},
 	{clusterDesc("upgraded_nodes", "Nodes whose release knows a later version than they run at."), count(func(n *meta.NodeUsage) bool { return n.Load.Release > n.Load.Version })},

@@ -119,6 +119,11 @@ func (n *node) ReadKeys(ctx context.Context, keys []base.Key, mostBytes int) (ma
 	return n.member.Load().rows.ReadKeys(ctx, keys, mostBytes)
 }
 
+// ReachesMetaGroup implements [api.Cluster].
+func (n *node) ReachesMetaGroup() bool {
+	return n.member.Load().rows.ReachesMetaGroup()
+}
+
 // Stranded implements [api.Cluster].
 func (n *node) Stranded(key base.Key) bool {
 	return n.member.Load().rows.Stranded(key)

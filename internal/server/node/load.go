@@ -3,8 +3,12 @@ package node
 import (
 	"crypto/tls"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
+
+// theftsSince is the version from which nodes report the CPU time that their hosts take.
+const theftsSince base.Version = 6
 
 // load gathers what a member says of itself from all of its parts.
 func (n *node) load() meta.Load {
@@ -19,6 +23,9 @@ func (n *node) load() meta.Load {
 	load.Sync = room.Sync
 	if !m.keeper.CoresSaturated() {
 		load.Stall = room.Stall
+	}
+	if load.Version >= theftsSince && load.Stall != 0 {
+		load.Stolen = room.Stolen
 	}
 	if load.Version >= linksSince {
 		load.Link = n.nearest.at(n.Clock.Now())

@@ -19,8 +19,8 @@ func (s *Sender) absorb(b *control.Briefing) {
 		s.cfg.Meta.ShareOracle(coordinators)
 		s.cfg.Writes.ShareLeaders(coordinators)
 	}
-	if view := s.cfg.Directory.Last(); view != nil && view.IsSlow(s.cfg.Host.Node) {
-		s.cfg.Governor.KeepMeasuring() // or it would seem to have recovered once it leads nothing
+	if view := s.cfg.Directory.Last(); view != nil && isMeasuredWhileIdle(view, s.cfg.Host.Node) {
+		s.cfg.Governor.KeepMeasuring()
 	}
 	s.cfg.Book.SetDown(b.Down)
 	if b.Outages != nil {
@@ -66,6 +66,13 @@ func (s *Sender) absorb(b *control.Briefing) {
 			s.cfg.Host.WipeLog() // it may have the values even if no replica here does
 		}
 	}
+}
+
+// isMeasuredWhileIdle reports whether a node's stalls matter even without live traffic. A slow one would otherwise
+// seem to have recovered once it leads nothing, and an export node's work is for instants.
+func isMeasuredWhileIdle(view *meta.View, id base.NodeID) bool {
+	n := view.Node(id)
+	return n != nil && (n.Slow || n.Role == meta.ExportNode && len(view.Pins) > 0)
 }
 
 // dropsColumn reports whether a view shows a column's drop that an earlier one, which may be nil, does not.
