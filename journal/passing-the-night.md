@@ -84,3 +84,42 @@ We had also suspected the heartbeats' catalog and the meta leader's work for exp
 ## Three seeds
 
 The seeds are 9301, 9302 and 9303, with the command above and the folders on a disk. They were named here before they were run.
+The build is `b95347bf`. **The host took much of the CPU in all three, and none passed.** They were not repeated.
+
+| Seed | Stolen until the last copy, % in each 5 s | In time | Longest, s | Last sized, s | Far partners done, s | Serving again, s | Baseline's read and write p99, ms | `commits` |
+|--:|---|--:|--:|---|---|--:|---|---|
+| 9301 | 48 to 62 | **0** | **80.8** | 54 | 26.2, 29.4, 49.1 | 20.2 | Over 1% failed | **Failed** |
+| 9302 | 8 to 45 | **194** | **51.7** | 5.3 | 9.2, 10.3, 11.4 | 14.2 | 202, and over 1% failed | **Failed** |
+| 9303 | 0 to 16 | **195** | **40.2** | 3.5 | 7.7, 8.5, 12.2 | 3.9 | 32, 158 | Passed |
+
+In each, all 400 copies and every read were right, and no write was lost. The voters scanned nothing for exports, except in the first.
+The late partners of the last two were nine near slices, one mid and one far. The worst in each class missed by up to about 3 s.
+
+## What is left
+
+- **The target was met once, in memory, on a quiet host and with a seed that was not named.** There is little margin: the closest partner had about 2 s to spare.
+- **The smaller near slices are last for their deadlines.** Their quick links earn them only 11 or 12 s, and the nodes render the smallest slices first, without knowing anybody's link. From 7 to 14 s, rendering takes two thirds of the export nodes' CPU, and packing strings 36%.
+- **The whole copies end on the partners' cores,** at 5.6 to 5.9 of six. Decoding is most of that. The bench's own hash was a tenth, and now takes 42 ns a line where it took 68.
+- **A far partner needs about 4 s after its slices are sized.** It takes its tables in turn, and for each needs a list, a request and its stripes, at 240 ms a round trip. We did not try to shorten that.
+- **No night has passed the gates on latency.** In the quiet one, read p99 was 12 to 17 ms in the baseline's windows, and 15 to 24 in the night's, but for the exempt one and one of 75 that we cannot explain.
+  It was then 138 and 110 ms when the zone came back, and the gates count those windows. We infer that the returning nodes apply a minute's writes on the cores that the others are using.
+- **On a disk, writes can be slow as the load begins.** With seed 9303 they took 617 and 142 ms in the first two windows, with nothing stolen, no standing copy to build and four of the twelve cores idle in the first. Reads took 20 and 12 ms.
+  In memory the same windows take 25 to 32 ms. So the two jobs above are not the whole cause of the slow baseline. We suspect the syncs, but these runs did not record the disk.
+
+### Export nodes on the storage nodes' cores
+
+This is unchanged. One night had 3 + 3 nodes, the load and 200 partners on the same four cores of a busy machine, with 400,000 rows, and 1,000 reads and 1,000 row writes a second.
+It had 81 partners in time, the longest wait was 18 s, and read p99 was 6.5 times the baseline's 1.9 ms.
+
+Each export node's pace was at its floor of 0.05 cores for the first 10 s. But together they used 0.8 cores more than before the night, where they were charged for 0.15. The partners used 0.3 more, and the storage nodes 0.2.
+So the floor alone is over twice the allowance, the pace cannot fall further, and the night is both slow and harmful. We infer that the costs by the byte are far too low for slices this small.
+Charging the measured CPU would protect the reads, and would lengthen the wait. It was not built.
+
+### Many instants
+
+A backlog could hold up a later instant. One small night had 3 + 3 nodes on four cores, 60 partners who began over 15 s and took 81 instants, and a zone killed.
+The lag reached 4 s, the voters scanned nothing, no observer was seeded again, and all 120 copies were right and in time.
+
+### Not run
+
+Nights without `--node-procs`, other shapes of table, a standing copy at its stalest, and [64,000 ranges](scale.md#pinning-and-sizing-64000-ranges).
