@@ -290,3 +290,7 @@ The table covers the first 26 faults, which came on a fixed plan. Each time is t
 
 The other 12 faults were the replacement of one machine, and then faults drawn at random about 6 s apart, which left no time for repair. A write then took up to 21 s.
 In [two other runs](fault-runs.md#power-cuts-and-partitions-with-export-nodes), whose nodes had one core each, a write took 14 s while one node was cut off for 8 s.
+
+## Retirements, markers and old disks
+
+A model-run tester that had written none of the code recorded what clients sent and got back, while ranges were retired and nodes were put back to old images.

@@ -63,9 +63,11 @@ func (k *Keeper) offspring(d base.Descriptor) []meta.Range {
 	return slices.DeleteFunc(k.Ranges.Overlapping(d.Span), func(r meta.Range) bool { return r.Descriptor.Founding > d.Founding })
 }
 
-// removeLagging deletes a replica that has rows of its offspring, once a majority of each has them without it.
+// removeLagging deletes a replica that has rows of its offspring, unless it may be the best that a recovery would find of some.
+// It must not wait for their majorities. No leader will bring it to their splits, and they may need this node, which it keeps from taking their snapshots.
 func (k *Keeper) removeLagging(r *replica.Replica) {
-	if r.Observes() || !slices.ContainsFunc(k.offspring(r.Descriptor()), func(child meta.Range) bool { return !k.Host.HaveReached(child.Descriptor) }) {
+	d := r.Descriptor()
+	if r.Observes() || !slices.ContainsFunc(k.offspring(d), func(child meta.Range) bool { return !k.Host.HasLaterCopy(child.Descriptor, d.Generation) }) {
 		k.removeRetired(r)
 	}
 }

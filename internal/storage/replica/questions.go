@@ -59,6 +59,8 @@ func (h *Host) answer(from base.NodeID, id base.RangeID, kind wire.Kind, q *raft
 	switch kind {
 	case wire.NeedsSnapshot:
 		return raftpb.Message{Reject: !h.lacksMember(q)}, nil
+	case wire.Holder:
+		return raftpb.Message{Index: uint64(h.generationAt(base.Key(q.Context)))}, nil
 	case wire.OpenView:
 		return h.openView(id, q)
 	case wire.Page:

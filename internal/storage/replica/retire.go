@@ -4,8 +4,11 @@ import (
 	"errors"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
+	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -32,6 +35,27 @@ func (h *Host) HasHad(d base.Descriptor) bool {
 	member, _ := d.On(h.Node)
 	removed, _ := h.disk().LastRemoved(d.ID) // if that is in a bad block, the range has still to be made, or its leader says so
 	return h.Replica(d.ID) != nil || removed >= member.ID
+}
+
+// HasLaterCopy reports whether another member of a range holds its first key in a replica that is beyond some generation. That may be one which has yet to split.
+func (h *Host) HasLaterCopy(d base.Descriptor, generation uint32) bool {
+	question := wire.Append(h.sender.NewFrame(nil), d.ID, wire.Holder, &raftpb.Message{Context: []byte(d.Span.Start)})
+	return slices.ContainsFunc(d.Replicas, func(member base.Replica) bool {
+		node := member.ID.Node()
+		if node == h.Node || !h.Network.Alive(node) {
+			return false
+		}
+		answers, _ := h.ask(node, question, leaverAskTime)
+		return len(answers) == 1 && answers[0].Index > uint64(generation)
+	})
+}
+
+// generationAt returns that of the replica which holds a key, or zero.
+func (h *Host) generationAt(key base.Key) uint32 {
+	if r := h.Holding(key); r != nil {
+		return r.Descriptor().Generation
+	}
+	return 0
 }
 
 // Found makes the only replica of a recovered range. fill gives it its records in key order, and returns its state.

@@ -55,6 +55,7 @@
 // replica. Kind 21 asks whether the member To of the descriptor in Context needs a snapshot, and Reject says that it exists or that
 // a split may yet make it. Kind 23 asks the follower From to send the member To a snapshot that has the entry Index, if it is less
 // busy than Commit says that the leader is. Without To, it fails unless the follower is doing so.
+// Kind 27, from version 6 on, asks about the key in Context. The reply's Index is the generation of the replica that holds it, or zero.
 //
 // A range's leader uses the same method to read around a bad block. It first logs an empty command, at which each member keeps a
 // view of its store. Index names that entry.

@@ -57,6 +57,7 @@ const (
 	NodeHeartbeat                // for no group: the sender is running, and has no trouble to report
 	Marks                        // for no group: how far the logs of some ranges' voters had come, in an answer to an observer
 	LongerLog                    // asks a member for the entries that follow the sender's, committed or not; or, in answer, has them
+	Holder                       // asks for the generation of the replica that holds a key; or, in answer, has it
 )
 
 // Message is one message of a frame. Every kind borrows the fields of a Raft message.
