@@ -197,6 +197,7 @@ Some entries keep words that the code and the manual no longer use.
 | [succession](succession.md) | Keeping confirmations through a crash or a reboot, by a marker or a farewell | |
 | [early-answer](early-answer.md) | Answering a write before the leader's own disk has it | |
 | [tie-breakers](tie-breakers.md) | A zone that returns while another fails | |
+| [pledges](pledges.md) | A power cut from which one machine does not return: a rule that works, and why it is left out | |
 | [late-witnesses](late-witnesses.md) | Heeding any node that saw more, however late it comes | |
 | [forced-losses](forced-losses.md) | Which known losses no rule can end, and which only seemed so | |
 | [mending-from-several-copies](mending-from-several-copies.md) | Mending a range whose replicas all have bad blocks | |

@@ -152,7 +152,7 @@ The last row includes 5,000 promotions. A restart adds one empty entry to each r
 
 ## Where this is less available than plain Raft
 
-[A later entry](bugs/waits-for-operator.md) narrows the first case, and says how far each is forced.
+[A later entry](bugs/waits-for-operator.md) narrows the first case, and says how far each is forced. A process that [succeeds the last one](succession.md) has not restarted, in the sense of this table.
 
 | Case | It ends when |
 |---|---|

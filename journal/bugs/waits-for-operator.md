@@ -60,6 +60,21 @@ Another model checked them. **Those of rows 1 to 10 and 13 hold only for a clust
 | 13 | The two commit one more write, of which no other node hears, before they are put back. |
 | 14 | None is needed. This wait takes no operator, and ends before any node could serve. |
 
+## Thirteen ordinary sequences
+
+A model-run tester played these on release 0.5, with three zones and an export node. `internal/rigs/doublefaults` now has them, on virtual time. The times are from the last start to a write in each of 24 ranges.
+
+| Sequence | Release 0.5 | Three nodes | Six and nine | By |
+|---|---|---|---|---|
+| A zone loses power and one machine stays dead; all lose power and return; a rolling restart in a zone's outage; a crash 20 s after a death | Served | 0 to 3 s | 0 to 4 s | |
+| A crash 5 or 14 s after a death; a death beside a crash loop | An operator | 2 to 4 s | 0 to 3 s | [The marker](../succession.md) |
+| An orderly restart 5 s after a death; a death 5 s into a reboot | An operator | 4 to 5 s | 0 to 3 s | [The farewell](../succession.md) |
+| A death 25 s into a reboot | An operator, on three | An operator | 5 s | |
+| A zone is out, another fails, and the first returns | An operator | An operator | 18 s | [Tie-breakers](../tie-breakers.md) |
+| All lose power, and one machine stays dead, or one disk is empty | An operator | An operator | An operator | [Built, and left out](../pledges.md) |
+
+The first table's "trust a disk that shows an orderly stop" is the farewell without its witnesses. The proofs above assumed that a node keeps nothing outside its disk, so rows 1 to 3 and 10 are now left only for a node that has lost power, or whose witnesses have gone.
+
 ## What is left
 
 These waits have no proof, and no fix was built. Most need a new step in the protocol, and in its model.

@@ -45,6 +45,9 @@ func tell(t *testing.T, o whole.Options, story func(*stage)) {
 	whole.Run(t, o, func(c *whole.Cluster) {
 		s := &stage{Cluster: c, a: c.Pick(c.Storage)}
 		s.b = c.Pick(whole.Without(c.Storage, s.zoneOf(s.a)...))
+		if third := whole.Without(c.Storage, s.a, s.b); len(third) == 1 && c.ID(third[0]) < c.ID(s.a) {
+			s.a = third[0] // the first witness of b's farewell
+		}
 		s.change("/v1/tables", `{"name":"counts","primary_key":["id"],"columns":[{"name":"id","type":"int64"},{"name":"n","type":"int64"}]}`)
 		s.change("/v1/txn", `{"ops":[`+eachRow(`{"op":"put","table":"counts","row":{"id":%d,"n":0}}`)+`]}`)
 		s.change("/v1/tables/counts/split", `{"keys":[`+eachRow(`{"id":%d}`)+`]}`)

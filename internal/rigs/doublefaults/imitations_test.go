@@ -51,9 +51,6 @@ func TestNoOldDiskPassesForARestart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tell(t, whole.Options{Seed: *firstSeed, Storage: 3, Export: 1}, func(s *stage) {
 				third := whole.Without(s.Storage, s.a, s.b)[0]
-				if s.ID(third) < s.ID(s.a) {
-					s.a, third = third, s.a
-				}
 				putBack := story(s, third)
 				s.mustCount(s.a, s.b)
 				each(append(s.Export, s.a), (*whole.Machine).PowerOff)

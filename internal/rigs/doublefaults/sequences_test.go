@@ -13,7 +13,7 @@ import (
 type sequence struct {
 	name string
 	play func(*stage)
-	// waitsBelow is the number of storage nodes under which it needs an operator.
+	// waitsBelow is the number of nodes, of either role, under which it needs an operator.
 	waitsBelow int
 }
 
@@ -86,7 +86,7 @@ var sequences = []sequence{
 		time.Sleep(3 * time.Second)
 		s.b.Start()
 	}},
-	{name: "a death 5 s into a reboot", play: deathInAReboot(5*time.Second, 25*time.Second)},
+	{name: "a death 5 s into a reboot", play: deathInAReboot(5*time.Second, 25*time.Second), waitsBelow: 4},
 	{name: "a death 25 s into a reboot", play: deathInAReboot(25*time.Second, 35*time.Second), waitsBelow: 5},
 	{name: "all lose power, and one machine stays dead", waitsBelow: always, play: powerCut(func(s *stage) []*whole.Machine { return []*whole.Machine{s.a} })},
 	{name: "all lose power, and one disk is empty", waitsBelow: always, play: powerCut(func(s *stage) []*whole.Machine {
@@ -105,14 +105,16 @@ var sequences = []sequence{
 }
 
 func TestTwoOrdinaryFaultsNeedNoOperator(t *testing.T) {
-	for _, nodes := range []int{3, 6, 9} {
+	for _, o := range []whole.Options{{Storage: 3}, {Storage: 3, Export: 1}, {Storage: 6, Export: 1}, {Storage: 9, Export: 1}} {
 		for i, q := range sequences {
-			t.Run(fmt.Sprint(nodes, " nodes, ", q.name), func(t *testing.T) {
+			nodes := o.Storage + o.Export
+			t.Run(fmt.Sprint(o.Storage, " nodes and ", o.Export, ", ", q.name), func(t *testing.T) {
 				if nodes != 3 || q.name != "a crash 5 s after a death" {
 					needLongStories(t)
 				}
 				served := false
-				tell(t, whole.Options{Seed: *firstSeed + uint64(i), Storage: nodes, Export: 1}, func(s *stage) {
+				o.Seed = *firstSeed + uint64(i)
+				tell(t, o, func(s *stage) {
 					s.mustCount(s.Storage...)
 					q.play(s)
 					ended := time.Now()
