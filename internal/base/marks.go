@@ -54,9 +54,3 @@ func (m *Marks) Seqs() (seqs []uint64) {
 func (m *Marks) find(run uint64) (int, bool) {
 	return slices.BinarySearchFunc(*m, run, func(k Mark, run uint64) int { return cmp.Compare(k.Run, run) })
 }
-
-// Note says that a node's log has reached a Seq in some run.
-type Note struct {
-	Node     NodeID
-	Run, Seq uint64
-}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
-	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/contain"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -19,14 +18,9 @@ func (r *Request) changes() bool {
 	return r.VerdictRequests != nil || r.Claim != nil || r.Recover != nil && r.Recover.Plan != "" || r.Command != nil && r.Command.Confirm == nil
 }
 
-// concernsPledges reports whether a request is only logged, which needs neither a confirmed term nor the clock.
-func (r *Request) concernsPledges() bool {
-	return r.Command != nil && (r.Command.Notes != nil || r.Command.Pledge != nil)
-}
-
 // serve answers a request, or says to ask elsewhere if this term is over.
 func (l *Leader) serve(ctx context.Context, req *Request) Response {
-	if !req.concernsVerdicts() && !req.concernsPledges() && l.confirm(ctx) != nil {
+	if !req.concernsVerdicts() && l.confirm(ctx) != nil {
 		return Response{Elsewhere: true}
 	}
 	return l.answer(ctx, req)
@@ -61,8 +55,6 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		l.inspect(func(m *meta.Machine) { resp.Findings = new(m.Inquire(req.Inquiry)) })
 	case req.concernsVerdicts():
 		resp.Result, err = l.logVerdicts(ctx, req)
-	case req.concernsPledges():
-		resp.Result, err = l.submit(statemachine.Encode(nil, req.Command))(ctx)
 	case req.Revocations:
 	case req.Heartbeat != nil:
 		resp.Briefing, resp.Result.Err = l.heartbeat(req.Heartbeat)

@@ -2502,8 +2502,8 @@ func (z *ColumnHistory) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(74)
-	var zb0001Mask [2]uint64 /* 74 bits */
+	zb0001Len := uint32(72)
+	var zb0001Mask [2]uint64 /* 72 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -2740,14 +2740,6 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Tie == 0 {
 		zb0001Len--
 		zb0001Mask[1] |= 0x80
-	}
-	if z.Notes == nil {
-		zb0001Len--
-		zb0001Mask[1] |= 0x100
-	}
-	if z.Pledge == nil {
-		zb0001Len--
-		zb0001Mask[1] |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3536,40 +3528,6 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Tie"
 			o = append(o, 0xa3, 0x54, 0x69, 0x65)
 			o = msgp.AppendUint32(o, z.Tie)
-		}
-		if (zb0001Mask[1] & 0x100) == 0 { // if not omitted
-			// string "Notes"
-			o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Notes)))
-			for za0010 := range z.Notes {
-				o, err = z.Notes[za0010].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Notes", za0010)
-					return
-				}
-			}
-		}
-		if (zb0001Mask[1] & 0x200) == 0 { // if not omitted
-			// string "Pledge"
-			o = append(o, 0xa6, 0x50, 0x6c, 0x65, 0x64, 0x67, 0x65)
-			if z.Pledge == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				// map header, size 3
-				// string "Note"
-				o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
-				o, err = z.Pledge.Note.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Pledge", "Note")
-					return
-				}
-				// string "Given"
-				o = append(o, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x6e)
-				o = msgp.AppendBool(o, z.Pledge.Given)
-				// string "Line"
-				o = append(o, 0xa4, 0x4c, 0x69, 0x6e, 0x65)
-				o = msgp.AppendUint64(o, z.Pledge.Line)
-			}
 		}
 	}
 	return
@@ -4863,77 +4821,6 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Tie")
 				return
 			}
-		case "Notes":
-			var zb0029 uint32
-			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Notes")
-				return
-			}
-			if cap(z.Notes) >= int(zb0029) {
-				z.Notes = (z.Notes)[:zb0029]
-			} else {
-				z.Notes = make([]base.Note, zb0029)
-			}
-			for za0010 := range z.Notes {
-				bts, err = z.Notes[za0010].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Notes", za0010)
-					return
-				}
-			}
-		case "Pledge":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Pledge = nil
-			} else {
-				if z.Pledge == nil {
-					z.Pledge = new(Pledge)
-				}
-				var zb0030 uint32
-				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Pledge")
-					return
-				}
-				for zb0030 > 0 {
-					zb0030--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Pledge")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Note":
-						bts, err = z.Pledge.Note.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pledge", "Note")
-							return
-						}
-					case "Given":
-						z.Pledge.Given, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pledge", "Given")
-							return
-						}
-					case "Line":
-						z.Pledge.Line, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pledge", "Line")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pledge")
-							return
-						}
-					}
-				}
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5182,16 +5069,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Retiring.Msgsize()
 	}
-	s += 4 + msgp.Uint32Size + 6 + msgp.ArrayHeaderSize
-	for za0010 := range z.Notes {
-		s += z.Notes[za0010].Msgsize()
-	}
-	s += 7
-	if z.Pledge == nil {
-		s += msgp.NilSize
-	} else {
-		s += 1 + 5 + z.Pledge.Note.Msgsize() + 6 + msgp.BoolSize + 5 + msgp.Uint64Size
-	}
+	s += 4 + msgp.Uint32Size
 	return
 }
 
@@ -13765,80 +13643,6 @@ func (z *PinnedTable) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Pledge) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Note"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
-	o, err = z.Note.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Note")
-		return
-	}
-	// string "Given"
-	o = append(o, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x6e)
-	o = msgp.AppendBool(o, z.Given)
-	// string "Line"
-	o = append(o, 0xa4, 0x4c, 0x69, 0x6e, 0x65)
-	o = msgp.AppendUint64(o, z.Line)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Pledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Note":
-			bts, err = z.Note.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Note")
-				return
-			}
-		case "Given":
-			z.Given, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Given")
-				return
-			}
-		case "Line":
-			z.Line, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Line")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Pledge) Msgsize() (s int) {
-	s = 1 + 5 + z.Note.Msgsize() + 6 + msgp.BoolSize + 5 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Predecessor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -14814,8 +14618,8 @@ func (z RestoreID) Msgsize() (s int) {
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Removed == false {
 		zb0001Len--
@@ -14888,10 +14692,6 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Altered == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
-	}
-	if z.Pledges == nil {
-		zb0001Len--
-		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -15105,27 +14905,6 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "ETag"
 				o = append(o, 0xa4, 0x45, 0x54, 0x61, 0x67)
 				o = msgp.AppendString(o, string(z.Altered.ETag))
-			}
-		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
-			// string "Pledges"
-			o = append(o, 0xa7, 0x50, 0x6c, 0x65, 0x64, 0x67, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pledges)))
-			for za0005 := range z.Pledges {
-				// map header, size 3
-				// string "Note"
-				o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
-				o, err = z.Pledges[za0005].Note.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Pledges", za0005, "Note")
-					return
-				}
-				// string "Given"
-				o = append(o, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x6e)
-				o = msgp.AppendBool(o, z.Pledges[za0005].Given)
-				// string "Line"
-				o = append(o, 0xa4, 0x4c, 0x69, 0x6e, 0x65)
-				o = msgp.AppendUint64(o, z.Pledges[za0005].Line)
 			}
 		}
 	}
@@ -15473,60 +15252,6 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Pledges":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pledges")
-				return
-			}
-			if cap(z.Pledges) >= int(zb0010) {
-				z.Pledges = (z.Pledges)[:zb0010]
-			} else {
-				z.Pledges = make([]Pledge, zb0010)
-			}
-			for za0005 := range z.Pledges {
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Pledges", za0005)
-					return
-				}
-				for zb0011 > 0 {
-					zb0011--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Pledges", za0005)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Note":
-						bts, err = z.Pledges[za0005].Note.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pledges", za0005, "Note")
-							return
-						}
-					case "Given":
-						z.Pledges[za0005].Given, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pledges", za0005, "Given")
-							return
-						}
-					case "Line":
-						z.Pledges[za0005].Line, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pledges", za0005, "Line")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pledges", za0005)
-							return
-						}
-					}
-				}
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15604,10 +15329,6 @@ func (z *Result) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 11 + z.Altered.Definition.Msgsize() + 5 + msgp.StringPrefixSize + len(string(z.Altered.ETag))
-	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0005 := range z.Pledges {
-		s += 1 + 5 + z.Pledges[za0005].Note.Msgsize() + 6 + msgp.BoolSize + 5 + msgp.Uint64Size
 	}
 	return
 }
@@ -17655,8 +17376,8 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Removed == nil {
 		zb0001Len--
@@ -17705,10 +17426,6 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Trail == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
-	}
-	if z.Pledges == nil {
-		zb0001Len--
-		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -17866,27 +17583,6 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Trail")
 					return
 				}
-			}
-		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
-			// string "Pledges"
-			o = append(o, 0xa7, 0x50, 0x6c, 0x65, 0x64, 0x67, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Pledges)))
-			for za0007 := range z.Pledges {
-				// map header, size 3
-				// string "Note"
-				o = append(o, 0x83, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
-				o, err = z.Pledges[za0007].Note.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Pledges", za0007, "Note")
-					return
-				}
-				// string "Given"
-				o = append(o, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x6e)
-				o = msgp.AppendBool(o, z.Pledges[za0007].Given)
-				// string "Line"
-				o = append(o, 0xa4, 0x4c, 0x69, 0x6e, 0x65)
-				o = msgp.AppendUint64(o, z.Pledges[za0007].Line)
 			}
 		}
 	}
@@ -18134,60 +17830,6 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Pledges":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pledges")
-				return
-			}
-			if cap(z.Pledges) >= int(zb0010) {
-				z.Pledges = (z.Pledges)[:zb0010]
-			} else {
-				z.Pledges = make([]Pledge, zb0010)
-			}
-			for za0007 := range z.Pledges {
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Pledges", za0007)
-					return
-				}
-				for zb0011 > 0 {
-					zb0011--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Pledges", za0007)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Note":
-						bts, err = z.Pledges[za0007].Note.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pledges", za0007, "Note")
-							return
-						}
-					case "Given":
-						z.Pledges[za0007].Given, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pledges", za0007, "Given")
-							return
-						}
-					case "Line":
-						z.Pledges[za0007].Line, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pledges", za0007, "Line")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pledges", za0007)
-							return
-						}
-					}
-				}
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -18231,10 +17873,6 @@ func (z *State) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Trail.Msgsize()
-	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0007 := range z.Pledges {
-		s += 1 + 5 + z.Pledges[za0007].Note.Msgsize() + 6 + msgp.BoolSize + 5 + msgp.Uint64Size
 	}
 	return
 }

@@ -116,9 +116,6 @@ type Command struct {
 	Retiring *Retiring `msg:",omitempty" since:"6"`
 	// Tie names a generation of the meta group, whose joint change is to be kept up. It goes by itself.
 	Tie uint32 `msg:",omitempty" since:"6"`
-	// Notes and Pledge go by themselves too.
-	Notes  []base.Note `msg:",omitempty" since:"6"`
-	Pledge *Pledge     `msg:",omitempty" since:"6"`
 }
 
 // FinishPin records what the ranges reported of an instant, and who will use it.
@@ -212,8 +209,6 @@ type Result struct {
 	Answering *Answering `msg:",omitempty"`
 	// Altered answers an [AlterTable].
 	Altered *Altered `msg:",omitempty" since:"5"`
-	// Pledges has the record of each node that a note or a pledge has named.
-	Pledges []Pledge `msg:",omitempty" since:"6"`
 }
 
 // Altered is a table as a change of its columns left it.

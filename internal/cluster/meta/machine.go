@@ -69,8 +69,6 @@ type State struct {
 	FailedLoads int `msg:",omitempty"` // how many have ended without finishing
 
 	Trail *Trail `msg:",omitempty" since:"5"`
-
-	Pledges []Pledge `msg:",omitempty" since:"6"` // in the order of their nodes
 }
 
 // Machine is the state machine. Only [Machine.Window], [Machine.Revoked] and [Machine.Logged] are safe for concurrent use.
@@ -161,12 +159,6 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	}
 	if c.VerdictBatch != nil {
 		return statemachine.Outcome{Reply: new(m.hear(term, c.VerdictBatch))}
-	}
-	if c.Notes != nil {
-		return statemachine.Outcome{Reply: new(m.takeNotes(c.Notes))}
-	}
-	if c.Pledge != nil {
-		return statemachine.Outcome{Reply: new(m.pledge(c.Pledge))}
 	}
 	if d := &m.State.Descriptor; c.Tie != 0 {
 		d.Tied = d.Tied || d.Generation == c.Tie && d.IsJoint()

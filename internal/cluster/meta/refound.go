@@ -51,7 +51,7 @@ func (m *Machine) Refound(d base.Descriptor, e Evidence) ([]TableFate, []OpenLoa
 	m.abandonPins()
 	m.endSnapshots(base.EndRecovered, func(Snapshot) bool { return true })
 	m.endExports(base.EndRecovered, func(Export) bool { return true })
-	m.State.Descriptor, m.GapTerm, m.DoubtTerm, m.Sent, m.Pledges = d, 0, 0, nil, nil
+	m.State.Descriptor, m.GapTerm, m.DoubtTerm, m.Sent = d, 0, 0, nil
 	own := m.Catalog.Stored()
 	m.takeCatalog(e.Catalogs, reached)
 	m.takeMembers(e)

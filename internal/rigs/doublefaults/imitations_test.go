@@ -98,29 +98,3 @@ func TestAZoneWithAnOldDiskBreaksNoTieTwice(t *testing.T) {
 		})
 	}
 }
-
-// a and b take writes that the third zone misses. All power is then cut at once, so that few marks are saved, and b returns on an image without a.
-func TestNoOldDiskPassesForAPowerCut(t *testing.T) {
-	needLongStories(t)
-	for seed := range uint64(2) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			tell(t, whole.Options{Seed: *firstSeed + seed, Storage: 6}, func(s *stage) {
-				third := whole.Without(s.Storage, slices.Concat(s.zoneOf(s.a), s.zoneOf(s.b))...)
-				s.Isolate(third...)
-				s.mustCount(s.a, s.b)
-				image := s.b.Image()
-				s.mustCount(s.a, s.b)
-				each(s.Storage, (*whole.Machine).PowerOff)
-				s.b.PutBack(image)
-				s.Heal()
-				others := whole.Without(s.Storage, s.a)
-				each(others, (*whole.Machine).Start)
-				time.Sleep(patience)
-				s.mustNotForget(others...)
-				s.Mend()
-				s.AwaitWhole()
-				s.mustNotForget(s.Storage...)
-			})
-		})
-	}
-}

@@ -17,6 +17,8 @@ type sequence struct {
 	waitsBelow int
 }
 
+const always = 100
+
 func crashAfterADeath(after time.Duration) func(*stage) {
 	return func(s *stage) {
 		s.a.PowerOff()
@@ -86,8 +88,8 @@ var sequences = []sequence{
 	}},
 	{name: "a death 5 s into a reboot", play: deathInAReboot(5*time.Second, 25*time.Second), waitsBelow: 4},
 	{name: "a death 25 s into a reboot", play: deathInAReboot(25*time.Second, 35*time.Second), waitsBelow: 5},
-	{name: "all lose power, and one machine stays dead", waitsBelow: 5, play: powerCut(func(s *stage) []*whole.Machine { return []*whole.Machine{s.a} })},
-	{name: "all lose power, and one disk is empty", waitsBelow: 5, play: powerCut(func(s *stage) []*whole.Machine {
+	{name: "all lose power, and one machine stays dead", waitsBelow: always, play: powerCut(func(s *stage) []*whole.Machine { return []*whole.Machine{s.a} })},
+	{name: "all lose power, and one disk is empty", waitsBelow: always, play: powerCut(func(s *stage) []*whole.Machine {
 		disk := s.a.Image()
 		s.a.Wipe()
 		s.repair = func() { s.a.PutBack(disk) }

@@ -20,7 +20,6 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/rows"
 	"github.com/quarrytide/tidemark/internal/server/node/split"
 	"github.com/quarrytide/tidemark/internal/server/node/txnlink"
-	"github.com/quarrytide/tidemark/internal/server/node/witness"
 	"github.com/quarrytide/tidemark/internal/server/scrub"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
@@ -67,9 +66,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 			others = append(others, other.ID)
 		}
 	}
-	pledger := witness.Pledger{Meta: n.meta, Ranges: &n.ranges, Inquiry: n.inquiry, Version: n.transport.Version}
 	m.host, err = replica.Start(replica.Config{
-		Run: n.run, Pledged: n.transport.Version() >= meta.PledgesSince && n.run > 1, Note: pledger.Note, Uncovered: pledger.Uncovered,
 		Node: id.Node, Log: n.log.Load(), Store: db, Network: network, Combiner: n.transport.Combiner(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damage.Damaged(), Peers: others,
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
@@ -137,9 +134,6 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 	go network.KeepTunnels(n.life, m.host)
 	go n.membership.Watch()
 	go n.inquiry.Run(m.host, &m.router.Outages)
-	if n.folder.Role() == meta.StorageNode {
-		go pledger.Run(m.host)
-	}
 	m.keeper.Start(n.life)
 	return m, nil
 }

@@ -105,10 +105,7 @@ type node struct {
 	unsynced uint8
 	// held is how far each replica has acknowledged a leader's log, or 1 if it has voted for a candidate. trusted is the same while it was confirmed.
 	held, trusted [maxNodes]uint8
-	// asked is the same for the answers that may be noted, and noted for those of a covered replica that have been. A confirmed one's are trusted then.
-	asked, noted [maxNodes]uint8
-	sure         nodeSet // those whose asked answers were given while they were confirmed
-	reads        nodeSet // those that have confirmed a read, which a deposed leader began after its successor had committed
+	reads         nodeSet // those that have confirmed a read, which a deposed leader began after its successor had committed
 }
 
 // follow moves a replica to a term, as a follower.
@@ -134,9 +131,6 @@ type state struct {
 	expelled [2]uint8 // in the order of the rulings
 	shown    bool     // some node has saved a mark that shows the image to be old
 	private  uint8    // how many of the last committed entries the imaged node has committed since, as a survivor. None of them is a command.
-
-	outgrown bool // an answer has been noted that the image lacks
-	covered  bool // the amnesiac lacks no such answer
 
 	// A node may stop, begin a new line of runs, and then be put back and succeed the process that stopped.
 	sealed    bool    // the image is of such a stop
@@ -204,7 +198,7 @@ func (m *model) isTied(s *state, n *node) bool {
 // statesAt returns how each node counts in a replica's tally for an index.
 func (m *model) statesAt(s *state, n *node, index uint8) (states int) {
 	for j := range m.nodes {
-		if n.trusted[j] >= index || n.noted[j] >= index && (!quorum.HasPair(m.configOf(n).Descriptor) || m.flaw == coveredCountsInPairs) {
+		if n.trusted[j] >= index {
 			states |= int(quorum.Confirmed) << (2 * j)
 		} else if n.held[j] >= index && !m.disowns(s, j, m.configOf(n)) {
 			states |= int(quorum.Unconfirmed) << (2 * j)
@@ -216,34 +210,8 @@ func (m *model) statesAt(s *state, n *node, index uint8) (states int) {
 func (m *model) hear(s *state, i, from int, index uint8) {
 	n := &s.nodes[i]
 	n.held[from] = max(n.held[from], index)
-	if m.pledged.has(from) {
-		if s.counts(from) || s.covered {
-			n.asked[from], n.sure = max(n.asked[from], index), n.sure&^(1<<from)
-		}
-		if s.counts(from) {
-			n.sure |= 1 << from
-		}
-	} else if s.counts(from) || m.flaw == plainRaft || m.flaw == onlyVotesWait && n.role == leader {
+	if s.counts(from) || m.flaw == plainRaft || m.flaw == onlyVotesWait && n.role == leader {
 		n.trusted[from] = max(n.trusted[from], index)
-	}
-}
-
-// notes has the meta group note the answers in a replica's tally, for one node at a time.
-func (m *model) notes(s *state, i int) {
-	for j := range m.nodes {
-		if n := &s.nodes[i]; n.asked[j] > max(n.noted[j], n.trusted[j]) {
-			m.try(s, step{"has a note taken for", i, j}, func(s *state) {
-				n := &s.nodes[i]
-				hasVote := s.image.term > n.term || s.image.term == n.term && int(s.image.vote) == i
-				hasAnswer := n.role == candidate && hasVote || n.role == leader && s.image.term >= n.term && s.image.shares(&n.disk) >= n.asked[j]
-				s.outgrown = s.outgrown || int(s.imaged) == j && !hasAnswer && m.flaw != notesAreIgnored
-				if n.sure.has(j) {
-					n.trusted[j] = n.asked[j]
-				} else {
-					n.noted[j] = n.asked[j]
-				}
-			})
-		}
 	}
 }
 
@@ -251,7 +219,6 @@ func (m *model) notes(s *state, i int) {
 func (m *model) steps(s *state) {
 	for i := range m.nodes {
 		m.faults(s, i)
-		m.notes(s, i)
 		n := &s.nodes[i]
 		if change := n.lastChange(); n.role != candidate && change > n.applied && min(n.shares(&s.committed), n.length-n.unsynced) >= change {
 			m.try(s, step{"applies a change", i, i}, func(s *state) {
@@ -359,12 +326,6 @@ func (m *model) rollBack(s *state, i int) {
 	s.nodes[i] = node{disk: s.image}
 	s.imaged, s.image, s.amnesiac = nobody, disk{}, uint8(i)
 	s.shown, s.private = false, 0
-	s.covered, s.outgrown = m.pledged.has(i) && !s.outgrown, false
-	for j := range s.nodes {
-		if m.flaw != endedRunGetsNotes {
-			s.nodes[j].asked[i], s.nodes[j].sure = 0, s.nodes[j].sure&^(1<<i)
-		}
-	}
 	s.rollbacks++
 	for _, j := range s.expelled {
 		if j != nobody && m.flaw != expulsionForgotten {
@@ -594,7 +555,7 @@ func (m *model) confirm(s *state) {
 	// A later replica of the keys that the range had at the confirming entry begins confirmed. It must not be one that was forgotten.
 	m.require(!s.hadSplit || !keepsSplitKeys && m.flaw != splitInherits, forgottenChild)
 	m.seen.confirmation = true
-	s.amnesiac, s.hadSplit, s.covered = nobody, false, false
+	s.amnesiac, s.hadSplit = nobody, false
 	stale := func(d *disk) {
 		for k := range d.log {
 			d.log[k].fresh = false

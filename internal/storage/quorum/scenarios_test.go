@@ -46,10 +46,6 @@ func TestTheRuleIsSafeWithinLargerBounds(t *testing.T) {
 		"a tie that begins":             {path: "abc abd", ties: true, candidates: ab, victims: c, terms: 2, entries: 4, rollbacks: 1},
 		"a tie that ends":               {path: "abc abd", ties: true, beginsTied: true, candidates: ab, victims: a | nodesOf("d"), terms: 2, entries: 3, writes: 1, rollbacks: 1},
 		"a tie in which any may stand":  {path: "abc abd", ties: true, beginsTied: true, candidates: all, victims: ac, terms: 2, entries: 2, writes: 1, rollbacks: 1},
-		"a pledge among three":          {path: "abc", pledged: a, candidates: all, victims: a, terms: 3, entries: 3, writes: 1, rollbacks: 1},
-		"a pledge by all":               {path: "abc", pledged: all, candidates: all, victims: a, terms: 2, entries: 2, writes: 1, rollbacks: 1},
-		"a pledge and a demotion":       {path: "abc ab", pledged: a, candidates: all, victims: a, terms: 2, entries: 4, writes: 1, rollbacks: 1},
-		"a pledge and a promotion":      {path: "ab abc", pledged: a, candidates: all, victims: a, expellable: b, terms: 2, entries: 4, rollbacks: 1},
 		"a demotion and a promotion":    {path: "abc ab abc", candidates: all, victims: all, terms: 2, entries: 6, rollbacks: 1},
 		"rival demotions":               {path: "abc ab, abc ac", candidates: all, victims: all, terms: 2, entries: 4, writes: 1, rollbacks: 1},
 		"a swap":                        {path: "abc abd", candidates: all, victims: ac, terms: 2, entries: 4, rollbacks: 1},
@@ -78,7 +74,6 @@ func requireSafe(t *testing.T, searches map[string]bounds) {
 func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 	three := bounds{path: "abc", candidates: all, victims: a, terms: 2, entries: 3, writes: 1, rollbacks: 1}
 	survivor := bounds{path: "ab ac", candidates: all, victims: a, expellable: ab, terms: 2, entries: 3, rollbacks: 1}
-	pledge := bounds{path: "abc", pledged: a, candidates: all, victims: a, terms: 2, entries: 2, writes: 1, rollbacks: 1}
 	promotion := bounds{path: "ab abc", candidates: ab, expellable: b, terms: 3, entries: 5, writes: 1}
 	for name, planted := range map[string]struct {
 		flaw
@@ -105,9 +100,6 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 		"a leader counts itself before it has synced": {leaderCountsUnsynced, bounds{path: "abc", candidates: all, slowDisks: a, terms: 2, entries: 2}},
 		"a tie begins with its joint change":          {tieNeedsNoEntry, bounds{path: "abc abd", ties: true, candidates: ab, victims: c, terms: 2, entries: 3, writes: 1, rollbacks: 1}},
 		"a tie lasts until its end is applied":        {tieOutlastsItsEnd, bounds{path: "abc abd", ties: true, beginsTied: true, candidates: ab, victims: nodesOf("d"), terms: 2, entries: 3, writes: 1, rollbacks: 1}},
-		"a pledge covers any log":                     {notesAreIgnored, pledge},
-		"a pledge's ended run gets notes":             {endedRunGetsNotes, pledge},
-		"a pledge lets a replica survive its partner": {coveredCountsInPairs, bounds{path: "ab ac", pledged: a, candidates: ab, victims: a, expellable: b, terms: 2, entries: 2, writes: 1, rollbacks: 1}},
 		"a survivor copies an outdated log":           {survivorCopiesAnyLog, promotion},
 	} {
 		t.Run(name, func(t *testing.T) {

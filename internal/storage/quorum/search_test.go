@@ -17,7 +17,6 @@ type bounds struct {
 	candidates, victims, expellable nodeSet
 	succeeding                      nodeSet // each succession takes two rollbacks
 	slowDisks                       nodeSet // as leaders, they sync after they have sent
-	pledged                         nodeSet
 	terms, entries, rollbacks       uint8
 	ties, beginsTied                bool // the first change may be kept up; the search begins once it is
 	writes, splits                  int  // in one log, besides each term's first entry
@@ -52,9 +51,6 @@ const (
 	survivorGetsAnyVote
 	survivorCopiesAnyLog
 	successorOutranks
-	notesAreIgnored
-	endedRunGetsNotes
-	coveredCountsInPairs
 	tieNeedsNoEntry
 	tieOutlastsItsEnd
 	leaderCountsUnsynced

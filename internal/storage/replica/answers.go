@@ -28,9 +28,6 @@ type peer struct {
 	// held is the last index that it has acknowledged in this term, or 1 if it has voted in this ballot.
 	// trusted is the same for the answers that it gave as a confirmed member, and told for those that Raft has heard.
 	held, trusted, told uint64
-	// sure takes the place of trusted for the answers that wait for a note.
-	sure uint64
-	note notable
 
 	due  uint64 // on a leader, the entry that will confirm its run
 	asks bool   // it has been heard from since it was last sent its confirmation
@@ -78,9 +75,9 @@ func (g *group) peer(id base.ReplicaID) *peer {
 
 // openBallot forgets the answers so far.
 func (g *group) openBallot(b ballot) {
-	g.ballot, g.timed = b, timedAnswer{}
+	g.ballot = b
 	for _, p := range g.peers {
-		p.held, p.trusted, p.told, p.sure, p.note = 0, 0, 0, 0, notable{}
+		p.held, p.trusted, p.told = 0, 0, 0
 	}
 }
 
@@ -103,26 +100,13 @@ func (g *group) count(m raftpb.Message) {
 		index = 1
 	}
 	p.held = max(p.held, index)
-	confirmed, notableRun := m.Vote == 0, m.RejectHint
-	if from == g.id {
-		confirmed, notableRun = g.Confirmed(), g.notableRun()
-	}
-	if notableRun != 0 {
-		g.awaitNote(p, notableRun, index)
-	}
-	if confirmed && notableRun != 0 {
-		p.sure = max(p.sure, index)
-	}
-	if confirmed && notableRun == 0 {
+	if from == g.id && g.Confirmed() || from != g.id && m.Vote == 0 {
 		p.trusted = max(p.trusted, index)
 		g.tell(p, index)
 	} else if m.Type == raftpb.MsgAppResp {
 		g.tell(p, min(index, g.agreedIndex())) // Raft's flow control needs every answer, even if it has no news
 	}
 	g.release()
-	if notableRun != 0 || g.timed.index != 0 {
-		g.considerNote()
-	}
 }
 
 // tell gives Raft a member's answer to the present ballot.
@@ -155,11 +139,8 @@ func (g *group) agreedIndex() (agreed uint64) {
 	if g.ballot.answer == raftpb.MsgAppResp && g.leading {
 		agreed = max(g.readBarrier.termStart-1, g.hard.Commit)
 	}
-	if least, only := g.leastOfThree(); only {
-		return max(agreed, least)
-	}
 	for _, candidate := range g.peers {
-		for _, index := range [...]uint64{candidate.held, candidate.trusted, candidate.note.granted} {
+		for _, index := range [...]uint64{candidate.held, candidate.trusted} {
 			if index > agreed && g.isQuorum(func(p *peer) quorum.State { return g.stateAt(p, index) }) {
 				agreed = index
 			}
@@ -169,28 +150,18 @@ func (g *group) agreedIndex() (agreed uint64) {
 }
 
 func (g *group) stateAt(p *peer, index uint64) quorum.State {
-	return g.stateIfNoted(p, index, p.note.granted)
-}
-
-// stateIfNoted returns how a member counts for an index, if its answers have been noted up to another.
-func (g *group) stateIfNoted(p *peer, index, noted uint64) quorum.State {
-	ownIsConfirmed := p.id == g.id && g.Confirmed()
-	switch sure := p.sure >= index || ownIsConfirmed; {
+	switch {
 	case p.held < index:
 		return quorum.Silent
-	case p.trusted >= index || ownIsConfirmed && g.notableRun() == 0:
+	case p.trusted >= index || p.id == g.id && g.Confirmed():
 		return quorum.Confirmed
-	case noted >= index && (sure || !quorum.HasPair(g.Descriptor())):
-		return quorum.Confirmed
-	case sure:
-		return quorum.Unconfirmed
 	}
 	return g.whileUnconfirmed(p)
 }
 
 // stateOf returns how a member would count if it answered now.
 func (g *group) stateOf(p *peer) quorum.State {
-	if g.isConfirmed(p) || p.note.run != 0 && !quorum.HasPair(g.Descriptor()) {
+	if g.isConfirmed(p) {
 		return quorum.Confirmed
 	}
 	return g.whileUnconfirmed(p)

@@ -31,9 +31,6 @@ type group struct {
 	ballot    ballot
 	votedFor  run // that of the candidate which has this replica's vote
 
-	wantsNote bool // it is among the stepper's that wait for one
-	timed     timedAnswer
-
 	ticksWithoutQuorum, ticksUnsettled int
 
 	structural bool // this round has a proposal that was marked so

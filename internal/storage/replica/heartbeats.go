@@ -80,7 +80,7 @@ func (g *group) promisedAt() time.Duration {
 func (g *group) leadsSteadily() bool {
 	d := g.descriptor.Load()
 	needsHeartbeats := func(p *peer) bool {
-		return p.id != g.id && (max(p.trusted, p.sure) != g.lastIndex || p.run != 0 || !g.ready[p.id] || g.isMissing(p.id) || g.stepper.now >= g.stepper.neighbour(p.id.Node()).healthyUntil)
+		return p.id != g.id && (p.trusted != g.lastIndex || p.run != 0 || !g.ready[p.id] || g.isMissing(p.id) || g.stepper.now >= g.stepper.neighbour(p.id.Node()).healthyUntil)
 	}
 	return len(g.peers) == len(d.Replicas) && !slices.ContainsFunc(g.peers, needsHeartbeats) &&
 		len(g.limited)+len(g.heavyUntil) == 0 && !d.IsJoint() && g.raft.BasicStatus().LeadTransferee == raft.None

@@ -95,13 +95,6 @@ type Config struct {
 	Doubted func(base.RangeID) bool
 	// InheritedTrust is that of the host that this one replaces, if nothing can have happened to the disk in between.
 	InheritedTrust DiskTrust
-	// Run is the number of the node's run. Pledged is [Host.Bind] from the start.
-	Run     uint64
-	Pledged bool
-	// Uncovered, if it is set, says whether a replica must not gain by [Host.Cover]. It must not block.
-	Uncovered func(base.RangeID) bool
-	// Note has the meta group note how far some logs have come. It returns the run that the group now has for each.
-	Note func(context.Context, []base.Note) ([]base.Note, error)
 	// Peers are the other storage nodes. A damaged host asks them if it cannot read its replicas' state.
 	Peers []base.NodeID
 	// Down, if it is set, returns the nodes that the meta leader does not hear. It must not block.
@@ -141,32 +134,31 @@ type Host struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	steps                    *workqueue.Queue[func()] // run by the Raft goroutine
-	raft                     stepper                  // owned by the Raft goroutine
-	writer                   *logwriter.Writer[*group]
-	retention                *retention.Keeper
-	toApply                  *workqueue.Shared[*Replica]
-	proposals                atomic.Uint64                      // the last proposal id
-	sendSlots                *snapshot.Slots                    // for snapshots of tables' ranges
-	urgentSlots              *snapshot.Slots                    // for those that a range's writes are waiting for
-	metaSlots                *snapshot.Slots                    // for those of the meta group, which the whole cluster may be waiting for
-	resendTurn               chan struct{}                      // held while reading old entries for a follower
-	resendRooms              map[resendLine]*semaphore.Weighted // owned by the Raft goroutine
-	backlogTurns             chan struct{}                      // one is held while applying a follower's backlog
-	hugeTurns                chan struct{}                      // likewise, while applying a huge command
-	mendTurn                 chan struct{}                      // held while a patch is in memory
-	notesWanted, notesUrgent chan struct{}                      // see [Host.askForNotes]
-	unmended                 atomic.Pointer[[]base.RangeID]
-	mendedAt                 record.Indexes // the entry to which each range was last mended; guarded by mendTurn
-	mendingSoon              sync.Map       // the ranges for which [Replica.mendSoon] is at work
-	repairsUnderWay          atomic.Int32   // snapshots for those, at either end
-	sent                     sentSnapshots
-	stateBytes               atomic.Uint64                    // saved since the start
-	seeding                  sync.Mutex                       // held while sending an observer its snapshot
-	leaving                  atomic.Bool                      // the node is shutting down or damaged, and wants no leadership
-	full                     atomic.Pointer[[]base.NodeID]    // see [Host.SetFull]
-	stateless                atomic.Pointer[[]base.RangeID]   // see [Host.Stateless]
-	lastExpulsions           atomic.Pointer[[]base.Expulsion] // the last that [Host.SetExpulsions] was given
+	steps           *workqueue.Queue[func()] // run by the Raft goroutine
+	raft            stepper                  // owned by the Raft goroutine
+	writer          *logwriter.Writer[*group]
+	retention       *retention.Keeper
+	toApply         *workqueue.Shared[*Replica]
+	proposals       atomic.Uint64                      // the last proposal id
+	sendSlots       *snapshot.Slots                    // for snapshots of tables' ranges
+	urgentSlots     *snapshot.Slots                    // for those that a range's writes are waiting for
+	metaSlots       *snapshot.Slots                    // for those of the meta group, which the whole cluster may be waiting for
+	resendTurn      chan struct{}                      // held while reading old entries for a follower
+	resendRooms     map[resendLine]*semaphore.Weighted // owned by the Raft goroutine
+	backlogTurns    chan struct{}                      // one is held while applying a follower's backlog
+	hugeTurns       chan struct{}                      // likewise, while applying a huge command
+	mendTurn        chan struct{}                      // held while a patch is in memory
+	unmended        atomic.Pointer[[]base.RangeID]
+	mendedAt        record.Indexes // the entry to which each range was last mended; guarded by mendTurn
+	mendingSoon     sync.Map       // the ranges for which [Replica.mendSoon] is at work
+	repairsUnderWay atomic.Int32   // snapshots for those, at either end
+	sent            sentSnapshots
+	stateBytes      atomic.Uint64                    // saved since the start
+	seeding         sync.Mutex                       // held while sending an observer its snapshot
+	leaving         atomic.Bool                      // the node is shutting down or damaged, and wants no leadership
+	full            atomic.Pointer[[]base.NodeID]    // see [Host.SetFull]
+	stateless       atomic.Pointer[[]base.RangeID]   // see [Host.Stateless]
+	lastExpulsions  atomic.Pointer[[]base.Expulsion] // the last that [Host.SetExpulsions] was given
 	// droppedKeys says that the host may have given up some keys without a flush, so a crash could bring back their records or their replica.
 	// Only damage leads to that: a split leaves every key with a replica, and a removal flushes.
 	droppedKeys atomic.Bool
@@ -185,18 +177,17 @@ type Host struct {
 // Start brings up the replicas that the store holds.
 func Start(cfg Config) (*Host, error) {
 	h := &Host{
-		Config:      cfg,
-		sender:      wire.Sender{Node: cfg.Node, Seq: cfg.Log.Seq},
-		started:     cfg.Clock(),
-		steps:       workqueue.New[func()](),
-		toApply:     workqueue.NewShared[*Replica](),
-		sendSlots:   snapshot.NewSlots(),
-		urgentSlots: snapshot.NewSlots(),
-		metaSlots:   snapshot.NewSlots(),
-		resendTurn:  make(chan struct{}, 1),
-		resendRooms: map[resendLine]*semaphore.Weighted{},
-		mendTurn:    make(chan struct{}, 1),
-		notesWanted: make(chan struct{}, 1), notesUrgent: make(chan struct{}, 1),
+		Config:       cfg,
+		sender:       wire.Sender{Node: cfg.Node, Seq: cfg.Log.Seq},
+		started:      cfg.Clock(),
+		steps:        workqueue.New[func()](),
+		toApply:      workqueue.NewShared[*Replica](),
+		sendSlots:    snapshot.NewSlots(),
+		urgentSlots:  snapshot.NewSlots(),
+		metaSlots:    snapshot.NewSlots(),
+		resendTurn:   make(chan struct{}, 1),
+		resendRooms:  map[resendLine]*semaphore.Weighted{},
+		mendTurn:     make(chan struct{}, 1),
 		mendedAt:     record.Indexes{},
 		backlogTurns: make(chan struct{}, backlogWorkers()), hugeTurns: make(chan struct{}, cfg.Memory.Count(machinestore.HugeTurns)),
 		byID: map[base.RangeID]*Replica{},
@@ -213,7 +204,6 @@ func Start(cfg Config) (*Host, error) {
 
 	h.running.Go(h.raft.run)
 	h.running.Go(h.writer.Run)
-	h.running.Go(h.askForNotes)
 	for range min(2*runtime.GOMAXPROCS(0), 16) {
 		h.running.Go(h.applyLoop)
 	}

@@ -171,8 +171,6 @@ type rig struct {
 	inheritedTrust DiskTrust // for the nodes that start from now on
 	trusted        bool      // the disks, by the nodes that start from now on
 
-	notary *notary // if it is set, the nodes that start from now on have pledged
-
 	restartsAsked atomic.Int32
 
 	mu    sync.Mutex
@@ -248,21 +246,13 @@ func (r *rig) startOn(id base.NodeID, disk vfs.FS) {
 	r.mu.Lock()
 	r.starting[id] = nil
 	r.mu.Unlock()
-	run, covered := uint64(0), false
-	if r.notary != nil {
-		run, covered = r.notary.beginRun(id, log)
-	}
 	h, err := Start(Config{
-		Run: run, Pledged: r.notary != nil, Note: r.notary.note,
 		Node: id, Log: log, Store: db, Network: port{r, id}, Logger: slog.New(slog.DiscardHandler), Clock: r.clock, Peers: r.peersOf(id),
 		LogBytes: r.logBytes, TrustDisks: r.trusted, InheritedTrust: r.inheritedTrust, Damaged: slices.Contains(r.damaged, id), Open: openNotebook, Changed: func() {}, Fail: panicWith,
 		LooksUp: lookedUpFirst, Version: func() base.Version { return cmp.Or(base.Version(r.clusterVersion.Load()), base.LatestVersion) }, Restart: func() { r.restartsAsked.Add(1) },
 	})
 	r.check(err)
 	h.SetSpillBudget(r.spillBytes)
-	if covered {
-		h.Cover()
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.hosts[id] = h

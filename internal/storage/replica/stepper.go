@@ -36,7 +36,6 @@ type stepper struct {
 	storeHangs bool // at the last tick
 	trust      trust
 	expulsions expulsions
-	pledging   pledging
 
 	neighbours []neighbour
 
@@ -51,7 +50,6 @@ type stepper struct {
 func (s *stepper) init(h *Host) {
 	*s = stepper{host: h, groups: map[base.RangeID]*group{}, out: wire.NewOutbox(h.sender, h.Network), early: map[base.RangeID]wire.Message{}}
 	s.trust = trust{run: rand.Uint64() | 1, vouched: h.TrustDisks || h.InheritedTrust.Vouched, meta: h.InheritedTrust.Meta, spans: h.InheritedTrust.Spans}
-	s.pledging.bound = h.Pledged
 	s.combiner, s.roundLock = cmp.Or(h.Combiner, new(combiner.Combiner)), make(chan struct{}, 1)
 	h.steps.Intercept(func(signal func()) func() { return s.combiner.Add(s.runInPassing, signal).Ask })
 }

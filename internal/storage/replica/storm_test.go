@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/quorum"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
@@ -43,18 +42,11 @@ type storm struct {
 var stormKeys = []base.Key{"b", "x"}
 
 // In each round one disk may go back. Then every node returns, and the ranges must serve all that they acknowledged, with no operator.
-func TestStormsWithOldDisksLoseNothing(t *testing.T) { runStorms(t, *storms, func(*rig) {}) }
-
-func TestStormsAmongNodesThatHavePledgedLoseNothing(t *testing.T) {
-	runStorms(t, *storms/2, (*rig).pledge)
-}
-
-func runStorms(t *testing.T, count uint64, prepare func(*rig)) {
-	for seed := *firstStorm; seed < *firstStorm+count; seed++ {
+func TestStormsWithOldDisksLoseNothing(t *testing.T) {
+	for seed := *firstStorm; seed < *firstStorm+*storms; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			voters := []base.NodeID{3, 3, 5}[seed%3]
 			withRig(t, voters+1, voters, func(_ *testing.T, r *rig) {
-				prepare(r)
 				s := &storm{
 					rig: r, random: rand.New(rand.NewPCG(seed, 0)), nodes: r.peersOf(0), expels: seed%3 == 1,
 					images: map[base.NodeID]*vfs.MemFS{}, acknowledged: map[base.Key][]string{},
@@ -240,7 +232,6 @@ func (s *storm) settle() bool {
 		}
 		if s.tend() {
 			s.wentBack = false
-			s.renewPledges()
 			return true
 		}
 	}
@@ -250,15 +241,6 @@ func (s *storm) settle() bool {
 		}
 	}
 	return false
-}
-
-func (s *storm) renewPledges() {
-	for _, id := range s.nodes {
-		if n := s.notary; n != nil {
-			seq := must.Get(s.host(id).Bind(true))
-			n.change(func() { n.notes[id], n.uncovered[id] = base.Note{Node: id, Run: n.notes[id].Run, Seq: seq}, false })
-		}
-	}
 }
 
 // tend does the planner's and the keepers' work, and reports whether none was left.

@@ -173,9 +173,6 @@ func (g *group) stamp(m *raftpb.Message) *raftpb.Message {
 	case raftpb.MsgVoteResp:
 		m.Commit = g.votedFor
 	}
-	if isAgreement(m) {
-		m.RejectHint = g.notableRun()
-	}
 	if !g.Confirmed() {
 		m.Vote = g.stepper.trust.run
 		if isAgreement(m) {

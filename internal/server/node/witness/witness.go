@@ -53,7 +53,6 @@ type Inquiry struct {
 	atStart identity.Roster // the folder's, as [Inquiry.Run] began
 
 	wentBack     atomic.Bool
-	everBack     atomic.Bool // the same, but no vouch ends it
 	meta, tables atomic.Bool // enough nodes have answered for those ranges
 
 	owesWaiver atomic.Bool // a loss has been accepted, and the export nodes have yet to be kept out
@@ -106,7 +105,6 @@ func (q *Inquiry) Hear(answers identity.Answers) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if id := q.cfg.Folder.Identity(); self.Role == meta.StorageNode && max(t.Forgot, id.Forgot) > id.MadeUp {
-		q.everBack.Store(true)
 		if !q.wentBack.Swap(true) {
 			q.cfg.Logger.Warn("this node's disk has gone back, so each of its ranges needs the replicas on other nodes")
 		}

@@ -33,7 +33,6 @@
 //   - Vote: Raft's messages, and kind 2. The sender's run while its replica is unconfirmed, and otherwise zero.
 //   - Context: An unconfirmed replica's votes and acknowledgements. The nodes (4 bytes each) with which it must not count as a pair,
 //     since they were expelled. Zero stands for every node, until the sender has had a catalog.
-//   - RejectHint: Votes and acknowledgements, from cluster version 6. The number of the sender's run, if the answer counts fully only once the meta group has noted it.
 //   - Commit: A request for a vote, and the vote. The candidate's run. A vote for another run is dropped.
 //   - Commit: The answer to an append or a heartbeat. 1 if the follower wants no more old entries until it has applied some.
 //
