@@ -74,6 +74,6 @@ The rule replaces the files with which shards signed in, and about 170 lines tha
 if only the first shard had come while the table had one part, the folder counted as its own, and showed a part once the table grew.
 
 **The price.** A shard that lacks the flag, in a new folder or in one where its small table was whole, exits with 0 and shows nothing new. It says so and names the flag, and the run with the flag fetches nothing again.
-It no longer fails on the second such night, since a shared folder whose other machine was down for a night looks the same. Empty sign-in files that 0.5 left stay, and nothing reads them.
+At first it never failed, and so [left a folder stale for good](lone-shard-stays-silent.md). Empty sign-in files that 0.5 left stay, and nothing reads them.
 
 **Tests.** `TestAFoldersFirstShardShowsReadersNoPartOfATable`, and `TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome`, whose cases for own folders now pass the flag.

@@ -109,6 +109,7 @@ func TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome(t *testing.T) {
 	}
 	const functions = `key=$(tidemark public-key)
 		shard() { tidemark pull ledger -o lake/ --format parquet --snapshot $1 --shard $2 $3 $4; }
+		fails() { if shard "$@" 2> said; then exit 1; fi; grep 'not up to date.*--own-folder' said; }
 		shows_nothing() { test -z "$(find lake -name '*.parquet' -o -name manifest.json)"; }
 		holds() { tidemark verify lake/ --public-key $key $2; grep -q $1 lake/manifest.json; }
 		`
@@ -130,20 +131,25 @@ func TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome(t *testing.T) {
 		"a table outgrows the first of three that share": `for i in 0 1 2; do shard monday $i/3 '--where=id<-5'; done; test -z "$(find lake -name '.*')"
 			shard monday 1/3 '--where=id<-5'; shard tuesday 1/3; shard tuesday 2/3; holds monday; shard tuesday 3/3; holds tuesday`,
 		"the first shard had it all": `shard monday 1/2 '--where=id<-5'; shard tuesday 2/2; holds monday
-			shard wednesday 2/2 2> said; grep -e --own-folder said; holds monday; shard wednesday 1/2; holds wednesday`,
+			fails wednesday 2/2; holds monday; shard wednesday 1/2; holds wednesday`,
 		"a later manifest of another table": `shard monday 1/2 --own-folder; tidemark pull ledger -o later/ --format parquet
 			sed 's/"ledger"/"other"/' later/manifest.json > lake/manifest.json; shard tuesday 1/2 --own-folder; holds tuesday --shard=1/2`,
 		"one part beside another table's manifest": `for i in 1 2; do shard monday $i/2 '--where=id<-5'; done; cp lake/manifest.json .
 			for i in 2 1; do sed 's/"ledger"/"other"/' manifest.json > lake/manifest.json
 				rm -f lake/.ledger.staged/.part-*; shard tuesday $i/2; cp manifest.json lake; holds monday; done
-			rm lake/manifest.json; shard wednesday 1/2; cp manifest.json lake; holds monday; shard wednesday 2/2; holds wednesday`,
+			rm lake/manifest.json; rm lake/.shard-2-*; fails wednesday 1/2; cp manifest.json lake; holds monday; shard wednesday 2/2; holds wednesday`,
 		"no manifest": `shard monday 1/1; mv lake/manifest.json .; shard tuesday 1/2; mv manifest.json lake; holds monday`,
 		"its own folder": `shard monday 1/2 --own-folder '--where=id<-5'; shard tuesday 1/2 --own-folder; holds tuesday --shard=1/2
 			shard wednesday 2/3; holds wednesday --shard=2/3`,
 		"its own folder, said late": `shard monday 1/2; shows_nothing; shard monday 1/2 --own-folder --json | grep '"wire_bytes": 0'; holds monday --shard=1/2`,
-		"the first night is lost": `shard monday 1/2; shows_nothing; shard tuesday 1/2; shows_nothing; shard tuesday 2/2; holds tuesday
+		"the first night is lost": `shard monday 1/2; shows_nothing; fails tuesday 1/2; fails tuesday 1/2; shows_nothing; shard tuesday 2/2; holds tuesday
 			test -z "$(find lake -name '.*')"`,
-		"a table outgrows the only shard that came": `shard monday 1/2 '--where=id<-5'; shard tuesday 1/2; holds monday; shard tuesday 2/2; holds tuesday`,
+		"a table outgrows the only shard that came": `shard monday 1/2 '--where=id<-5'; fails tuesday 1/2; holds monday; shard tuesday 2/2; holds tuesday`,
+		"a table shrinks and grows in its own folder": `shard monday 1/2 --own-folder; shard tuesday 1/2 '--where=id<-5'; fails wednesday 1/2
+			shard wednesday 1/2 --own-folder; holds wednesday --shard=1/2`,
+		"a shared folder loses one night": `shard monday 1/1; shard tuesday 1/2; shard wednesday 1/2; shard wednesday 2/2; holds wednesday`,
+		"some shards never come": `for night in monday tuesday; do shard $night 1/3; shard $night 2/3; done
+			fails wednesday 1/3; shows_nothing`,
 		"all at once on the first night": `for round in 1 2 3; do rm -rf lake; jobs=
 			for i in 1 2 3 4; do shard monday $i/4 & jobs="$jobs $!"; done; for job in $jobs; do wait $job; done; holds monday; done`,
 	} {

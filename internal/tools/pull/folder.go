@@ -300,9 +300,9 @@ func (f *folderRun) complete(ctx context.Context, exports []client.Export) (Mani
 	if err != nil {
 		return Manifest{}, err
 	}
-	whole, err := f.publish(ctx, tables)
-	if err != nil {
-		return Manifest{}, err
+	whole, unshown := f.publish(ctx, tables)
+	if unshown != nil && !errors.Is(unshown, errInVain) { // then its parts are staged, and it needs its exports no more
+		return Manifest{}, unshown
 	}
 	err = f.eachTable(func(_ int, r *run) error {
 		r.partial = !whole
@@ -310,7 +310,7 @@ func (f *folderRun) complete(ctx context.Context, exports []client.Export) (Mani
 		return err
 	})
 	manifest := manifestOf(tables, m.Shard, func(t ready) TableCopy { return t.copy })
-	return manifest, errors.Join(err, removeIfThere(m.paths.part), removeIfThere(m.paths.state))
+	return manifest, errors.Join(unshown, err, removeIfThere(m.paths.part), removeIfThere(m.paths.state))
 }
 
 // eachTable does some work for every table, for several at once, and returns the first error.
@@ -428,12 +428,16 @@ func (f *folderRun) publish(ctx context.Context, tables []ready) (whole bool, _ 
 		return false, err
 	}
 	old, _ := readManifest(m.paths.target) // without one, the parts' names decide
-	found := turnout{f.dir, old, m.Shard, m.OwnFolder, manifest.SnapshotTS, p.Parts}
+	waits, _ := waitsIn(f.dir)             // they decide nothing that readers see
+	found := turnout{f.dir, old, m.Shard, m.OwnFolder, manifest.SnapshotTS, p.Parts, waits}
 	if !found.mayShow() {
+		if err := found.wait(); err != nil {
+			return false, err
+		}
 		m.Notify(fmt.Sprintf("shard %s has come, and stays hidden until the other shards have been pulled into %s. If they go elsewhere, run it again with --own-folder", m.Shard, f.dir))
 		return false, nil
 	}
-	if sharded && found.isWhole() {
+	if sharded && found.isOfAll() {
 		manifest.Shard = noShard
 	}
 	if p.Manifest, err = encodeManifest(manifest); err != nil {
@@ -445,6 +449,7 @@ func (f *folderRun) publish(ctx context.Context, tables []ready) (whole bool, _ 
 	if err := m.publish(ctx, f.dir, p); err != nil {
 		return false, err
 	}
+	found.forgetWaits()
 	return found.isWhole(), nil
 }
 
