@@ -83,8 +83,9 @@ func (t *Target) find(ctx context.Context, table, relation string) (*found, erro
 	err := t.conn.QueryRow(ctx, `SELECT c.oid, relkind IN ('r', 'p'),
 			(SELECT conname FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p'),
 			EXISTS (SELECT FROM pg_constraint WHERE confrelid = c.oid AND confdeltype IN ('c', 'n', 'd')),
+			relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
 			(SELECT description FROM `+t.qualified(madeTable)+` WHERE name = $2 AND relation = c.oid)
-		FROM pg_class c WHERE c.oid = to_regclass($1)`, relation, table).Scan(&f.oid, &isTable, &primaryKey, &f.cascades, &description)
+		FROM pg_class c WHERE c.oid = to_regclass($1)`, relation, table).Scan(&f.oid, &isTable, &primaryKey, &f.cascades, &f.hasHeirs, &description)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return nil, nil
@@ -103,10 +104,11 @@ func (t *Target) find(ctx context.Context, table, relation string) (*found, erro
 	}
 	var name, typeName string
 	var typ uint32
-	const columns = "SELECT attname, atttypid, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped"
+	var computed bool
+	const columns = "SELECT attname, atttypid, format_type(atttypid, atttypmod), attgenerated <> '' FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped"
 	rows, _ := t.conn.Query(ctx, columns, f.oid) // the rows have the error
-	_, err = pgx.ForEachRow(rows, []any{&name, &typ, &typeName}, func() error {
-		f.columns[pgx.Identifier{name}.Sanitize()] = foundColumn{pgcopy.TypeOf(pgcopy.OID(typ)), typeName}
+	_, err = pgx.ForEachRow(rows, []any{&name, &typ, &typeName, &computed}, func() error {
+		f.columns[pgx.Identifier{name}.Sanitize()] = foundColumn{pgcopy.TypeOf(pgcopy.OID(typ)), typeName, computed}
 		return nil
 	})
 	return f, err

@@ -4,6 +4,7 @@ package postgres
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -48,6 +49,8 @@ type found struct {
 	primaryKey string                 // the constraint's SQL, if there is one
 	// cascades says that deleting a row may delete or change rows that refer to it.
 	cascades bool
+	// hasHeirs says that other tables inherit from it, so that its statements reach their rows.
+	hasHeirs bool
 	// last is what a sync last put there, and lastLayout where. It is nil if no sync has.
 	last       *mirror.Table
 	lastLayout layout
@@ -56,6 +59,7 @@ type found struct {
 type foundColumn struct {
 	typ      schema.Type // empty if Tidemark has none like it
 	typeName string
+	computed bool // from the row's other columns
 }
 
 // plan says how a table gets an export's columns.
@@ -67,6 +71,8 @@ type plan struct {
 	drop           []string // SQL
 	add            []schema.Column
 	loosen, harden []schema.Column // lose and gain NOT NULL
+	// own has the SQL for the partner's columns, whose values no export can give back.
+	own []string
 	// rekeys says that the rows which are there have another key, and so cannot be compared.
 	rekeys bool
 }
@@ -118,9 +124,12 @@ func survivors(was, now schema.Definition) map[string]bool {
 // fit fills in the changes to a table that exists.
 func (p *plan) fit(adopt bool) error {
 	f, ours := p.found, map[string]bool{}
-	if f.last == nil && !adopt {
+	switch {
+	case f.last == nil && !adopt:
 		return unfit("no sync has made table %s: rename it, or pass --adopt to replace its rows", p.relation)
-	} else if f.last != nil {
+	case f.hasHeirs && !adopt:
+		return unfit("another table inherits from %s, and would lose the rows that the export lacks: end that, or pass --adopt", p.relation)
+	case f.last != nil:
 		ours = survivors(f.lastLayout.def, p.def)
 		for _, c := range f.lastLayout.def.Columns {
 			if name := f.lastLayout.names[c.Name]; !ours[c.Name] && f.columns[name].typeName != "" {
@@ -149,6 +158,21 @@ func (p *plan) fit(adopt bool) error {
 		default:
 			p.harden = append(p.harden, c)
 		}
+	}
+	return p.findOwn(adopt)
+}
+
+func (p *plan) findOwn(adopt bool) error {
+	others := maps.Clone(p.found.columns)
+	maps.DeleteFunc(others, func(name string, c foundColumn) bool { return c.computed || slices.Contains(p.drop, name) })
+	for _, name := range p.names {
+		delete(others, name)
+	}
+	switch own := slices.Sorted(maps.Keys(others)); {
+	case !p.rekeys:
+		p.own = own
+	case own != nil && !adopt:
+		return unfit("table %s gets another primary key, so its columns %s would lose their values: pass --adopt to allow that", p.relation, strings.Join(own, ", "))
 	}
 	return nil
 }

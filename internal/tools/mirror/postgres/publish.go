@@ -108,6 +108,10 @@ func (t *Target) makeRoom(ctx context.Context, w *work) error {
 		if w.found.cascades {
 			return unfit("all of its rows must be replaced, and a foreign key would pass their deletion on to other rows")
 		}
+		if w.own != nil {
+			key := w.list(w.keyColumns(), "%s", ", ") // an adopted table may have a key twice
+			statements = append(statements, fmt.Sprintf("CREATE TEMPORARY TABLE %s ON COMMIT DROP AS SELECT DISTINCT ON (%s) %[2]s, %s FROM %s", w.ownTable(), key, strings.Join(w.own, ", "), w.relation))
+		}
 		statements = append(statements, "DELETE FROM "+w.relation)
 	}
 	return t.execAll(ctx, statements)

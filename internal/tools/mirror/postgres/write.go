@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 
 	"github.com/quarrytide/tidemark/internal/format/pgcopy"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -25,6 +26,8 @@ func (t *Target) write(ctx context.Context, w *work) error {
 	switch {
 	case w.found == nil: // a snapshot from before the table was made sees frozen rows, and would see no others
 		return t.copyIn(ctx, w, w.fetched, all, w.relation, ", FREEZE")
+	case w.changes == nil && w.own != nil:
+		return t.apply(ctx, w, lines{w.fetched, w.want.Rows}, all, w.insertWithOwn())
 	case w.changes == nil:
 		return t.copyIn(ctx, w, w.fetched, all, w.relation, "")
 	}
@@ -45,6 +48,17 @@ func (t *Target) write(ctx context.Context, w *work) error {
 		err = t.copyIn(ctx, w, w.changes.inserted.path, all, w.relation, "")
 	}
 	return err
+}
+
+// ownTable holds the values of the partner's columns while all rows are replaced.
+func (w *work) ownTable() string { return fmt.Sprint("pg_temp.tidemark_own_", w.found.oid) }
+
+// insertWithOwn returns the statements that add the scratch table's rows: with the partner's values where they had any, and otherwise with the defaults.
+func (w *work) insertWithOwn() string {
+	return fmt.Sprintf(`INSERT INTO %[1]s (%[2]s, %[3]s) OVERRIDING SYSTEM VALUE SELECT %[2]s, %[3]s FROM %[4]s JOIN %[5]s USING (%[6]s);
+		INSERT INTO %[1]s (%[2]s) SELECT %[2]s FROM %[4]s c WHERE NOT EXISTS (SELECT FROM %[5]s t WHERE %[7]s)`,
+		w.relation, w.list(w.def.Columns, "%s", ", "), strings.Join(w.own, ", "), scratchTable, w.ownTable(),
+		w.list(w.keyColumns(), "%s", ", "), w.list(w.keyColumns(), "t.%[1]s = c.%[1]s", " AND "))
 }
 
 // apply runs a statement that reads some columns of some rows from the scratch table.

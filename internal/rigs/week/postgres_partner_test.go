@@ -1,0 +1,54 @@
+package week
+
+import (
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/rigs/known"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func TestPostgreSQLKeepsWhatIsThePartnersWhenAllRowsAreReplaced(t *testing.T) {
+	d := newDatabase(newRig(t, 1, 4), "")
+	replace := func(key, columns string, rows ...string) {
+		must.Do(d.admin.DeleteTable(t.Context(), "accounts"))
+		d.load("accounts", key, columns, rows...)
+	}
+	replace("id", "id:int64 name:string", `{"id":1,"name":"a"}`, `{"id":2,"name":"b"}`, `{"id":3,"name":"c"}`)
+	d.says(0, "")
+	d.sql(`CREATE UNIQUE INDEX ON accounts (name);
+		ALTER TABLE accounts ADD mine text DEFAULT 'new', ADD number int GENERATED ALWAYS AS IDENTITY, ADD loud text GENERATED ALWAYS AS (upper(name)) STORED;
+		UPDATE accounts SET mine = 'was ' || name`)
+	const all, want = "TABLE accounts ORDER BY id", "1|b|was a|1|B 2|a|was b|2|A 4|d|new|4|D"
+
+	// No order of updates gets these past the index.
+	replace("id", "id:int64 name:string", `{"id":1,"name":"b"}`, `{"id":2,"name":"a"}`, `{"id":4,"name":"d"}`)
+	d.says(0, "afresh")
+	must.Equal(t, "the rows", d.sql(all), want)
+
+	d.sql("CREATE TABLE archive () INHERITS (accounts); INSERT INTO archive (id, name, number) VALUES (9, 'z', 9)")
+	d.says(7, "inherits")
+	must.Equal(t, "the rows of a table that inherits", d.sql("SELECT id FROM archive"), "9")
+	d.sql("DROP TABLE archive")
+
+	replace("name", "id:int64 name:string", `{"id":1,"name":"a"}`)
+	d.says(7, `"mine"`)
+	must.Equal(t, "the rows", d.sql(all), want)
+	d.says(0, "", "--adopt")
+	must.Equal(t, "the rows under another key", d.sql("SELECT id, mine FROM accounts"), "1|new")
+}
+
+func TestAnOlderTransactionSeesOneInstantWhenATableIsAdded(t *testing.T) {
+	d := newDatabase(newRig(t, 1, 40), "")
+	d.says(0, "", "accounts")
+	older, sum := d.connect(), "SELECT sum(balance * id) FROM accounts"
+	monday := d.sqlOn(older, "BEGIN ISOLATION LEVEL REPEATABLE READ;"+sum)
+	d.trade()
+	d.says(0, "")
+	known.Bug(t, "older-transaction-sees-new-table", func() error {
+		entries, err := query(t.Context(), older, "TABLE entries")
+		if err == nil && d.sqlOn(older, sum) == monday && d.sql(sum) != monday {
+			return known.Broken("it read %d of tonight's entries beside last night's accounts", len(entries)-1)
+		}
+		return nil
+	})
+}
