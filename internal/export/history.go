@@ -17,6 +17,7 @@ var errTooManyEarlierRows = errors.New("the earlier instant has far more rows th
 //
 // That is so if the key owns this export, may take the whole table, and a live snapshot holds the instant.
 // A slice is never given history, since whether and how quickly that came would tell of rows that it leaves out.
+// Nor is any told from an instant whose totals are of earlier columns, since its rows could not be checked against them.
 func (f *File) earlier(ts base.Timestamp, key meta.KeyID) *File {
 	v, e, err := f.service.active(f.export.ID)
 	if err != nil || key != e.Owner || e.Recipe != nil || ts >= e.TS {
@@ -25,7 +26,7 @@ func (f *File) earlier(ts base.Timestamp, key meta.KeyID) *File {
 	takesAll := func(k meta.Key) bool { return k.ID == key && k.MayUse(e.TableName) && k.Granted(e.TableName).IsZero() }
 	holds := func(s meta.Snapshot) bool { return s.TS == ts && slices.Contains(s.Tables, e.Table) }
 	table, pinned := v.SchemaAt(ts, e.Table), v.Pinned(ts, e.Table)
-	if table == nil || pinned == nil || !slices.ContainsFunc(v.Snapshots, holds) || !slices.ContainsFunc(v.Keys, takesAll) {
+	if table == nil || pinned == nil || pinned.Unconverted != 0 || !slices.ContainsFunc(v.Snapshots, holds) || !slices.ContainsFunc(v.Keys, takesAll) {
 		return nil
 	}
 	old := &File{service: f.service, export: *e, id: f.id, table: table, header: table.Header(e.Format), rows: base.Extent{Span: f.rows.Span, Totals: pinned.Totals}}

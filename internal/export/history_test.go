@@ -95,6 +95,18 @@ func TestHistoryIsToldOnlyToAKeyThatCouldExportIt(t *testing.T) {
 	setOwner(owner)
 	want("the owner again", held.ts, true)
 
+	setUnconverted := func(bytes int64) {
+		n.change(func(c *meta.Catalog) {
+			c.Pins = slices.Clone(c.Pins)
+			pin := &c.Pins[slices.IndexFunc(c.Pins, func(p meta.Pin) bool { return p.TS == held.ts })]
+			pin.Tables = slices.Clone(pin.Tables)
+			c.Pinned(held.ts, liveTableID).Unconverted = bytes
+		})
+	}
+	setUnconverted(1)
+	want("an instant whose totals are of earlier columns", held.ts, false)
+	setUnconverted(0)
+
 	n.change(func(c *meta.Catalog) { c.Snapshots = nil })
 	want("an instant that is pinned, but by no snapshot", held.ts, false)
 }
