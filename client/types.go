@@ -105,6 +105,8 @@ type Export struct {
 
 	// SHA256 is the hash of the export's bytes, if the client that finished it gave one. See [Client.FinishExport].
 	SHA256 string `json:"sha256,omitempty"`
+	// Verified says that its client ended it with the report of a whole, checked copy.
+	Verified bool `json:"verified,omitempty"`
 
 	// Encoder is set for Parquet and compressed text. Bytes then counts what it makes, and Checksum is that of the TextBytes which those stand for: NDJSON, for Parquet.
 	Encoder   string `json:"encoder,omitempty"`

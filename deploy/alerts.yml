@@ -116,6 +116,28 @@ groups:
         labels: {severity: page}
         annotations: {summary: "A scheduled snapshot was taken late, so partners get it only if they ask for a late one."}
 
+      - alert: TidemarkCopyMissing
+        expr: >-
+          max by (job, schedule, partner) (tidemark_cluster_partner_copy{state="missing"})
+          and on (job, schedule) min by (job, schedule) (tidemark_cluster_schedule_elapsed_ratio) > 0.5
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.partner }} lacks the latest snapshot of {{ $labels.schedule }}, and half of its time has gone."}
+
+      - alert: TidemarkCopyUnfinished
+        expr: >-
+          max by (job, schedule, partner) (tidemark_cluster_partner_copy{state!="delivered"})
+          and on (job, schedule) min by (job, schedule) (tidemark_cluster_schedule_elapsed_ratio) > 0.9
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.partner }} has no verified copy of the latest snapshot of {{ $labels.schedule }}, and its time is nearly or wholly gone."}
+
+      - alert: TidemarkCopiesUnknown
+        expr: max by (job) (tidemark_cluster_copies_known) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "No node could read the deliveries in time, so a missing copy would raise no alert."}
+
       - alert: TidemarkRequestsFailing
         expr: sum by (job) (rate(tidemark_http_errors_total{code=~"unavailable|outcome_unknown"}[1m])) > 1
         for: 5m

@@ -89,7 +89,7 @@ func (s *server) describeExport(c *call, e *meta.Export, usage *meta.Usage) clie
 		ID: string(e.ID), Table: e.TableName, Format: e.FormatName(), Owner: e.OwnerName,
 		Encoder: string(e.Encoder), State: stateOf(e), Reason: string(e.Ended),
 		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, LateSeconds: lateSeconds(e.Late), ExpiresAt: e.ExpiresAt.UTC(),
-		SHA256: e.SHA256, StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed, SentBytes: e.Confirmed,
+		SHA256: e.SHA256, Verified: e.Verified, StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed, SentBytes: e.Confirmed,
 		Since: e.Since.Snapshot, SinceTS: e.Since.TS,
 	}
 	if e.Sized() {

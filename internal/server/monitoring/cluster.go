@@ -18,6 +18,7 @@ const usageTimeout = 2 * time.Second
 
 // Source gives the cluster's state, as a node knows it.
 type Source interface {
+	Deliveries
 	View() (*meta.View, error)
 	Usage(ctx context.Context) (meta.Usage, error)
 }
@@ -63,7 +64,7 @@ var (
 
 func (clusterCollector) Describe(descs chan<- *prometheus.Desc) {
 	describeNodes(descs)
-	for _, desc := range []*prometheus.Desc{reachableDesc, nodesDesc, exportNodesDesc, lateDesc, overdueDesc, belatedDesc, slowdownDesc, pressureDesc} {
+	for _, desc := range []*prometheus.Desc{reachableDesc, nodesDesc, exportNodesDesc, lateDesc, overdueDesc, belatedDesc, slowdownDesc, pressureDesc, copiesKnownDesc, partnerCopyDesc, elapsedDesc} {
 		descs <- desc
 	}
 	for _, g := range clusterGauges {
@@ -108,6 +109,7 @@ func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
 		gauge(lateDesc, lateExports(view, &usage))
 		gauge(overdueDesc, OverdueSchedules(view, time.Now()))
 		gauge(belatedDesc, lateSchedules(view))
+		collectCopies(c.cluster, view, out)
 	}
 	for state, count := range nodes {
 		gauge(nodesDesc, count, string(state))

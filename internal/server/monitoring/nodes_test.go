@@ -14,6 +14,10 @@ import (
 
 type fixedSource meta.Usage
 
+func (fixedSource) Deliveries(context.Context, meta.DeliveryQuery) (meta.DeliveryPage, error) {
+	return meta.DeliveryPage{}, nil
+}
+
 func (fixedSource) View() (*meta.View, error)                   { return nil, errors.New("no view") }
 func (s fixedSource) Usage(context.Context) (meta.Usage, error) { return meta.Usage(s), nil }
 

@@ -12,9 +12,13 @@
  *   cluster_version: number, repair: {replicas: number, bytes: number, left_s?: number}}} Status
  * @typedef {{id: string, owner: string, table: string, format: string, state: string, reason?: string,
  *   bytes: number, sent_bytes: number, confirmed_bytes: number, bytes_per_s: number, held_bytes: number,
- *   storage_budget_bytes?: number, lease_left_s: number, limited_by?: string, progress?: number}} Export
+ *   storage_budget_bytes?: number, lease_left_s: number, limited_by?: string, progress?: number, verified?: boolean}} Export
  * @typedef {{export: string, owner: string, table: string, format: string, snapshot?: string, snapshot_time?: string, snapshot_ts: string,
  *   rows?: number, bytes?: number, sent_bytes: number, state: string, reason?: string, verified: boolean}} Delivery
+ * @typedef {"delivered" | "pulling" | "missing" | "repeating" | "failed" | "not_begun"} CopyState
+ * @typedef {{table: string, state: CopyState, reason?: string, exports: number, bytes?: number, sent_bytes: number}} TableCopy
+ * @typedef {{partner: string, state: CopyState, tables: TableCopy[]}} PartnerCopy
+ * @typedef {{schedule: string, snapshot: string, closes_at: string, live: boolean, partners: PartnerCopy[]}} ScheduleCopies
  * @typedef {{at: number, live: number, baseline: number, limit: number, traffic: number, afterGap: boolean}} Sample
  * @typedef {"live" | "baseline" | "limit" | "traffic"} Series
  * @typedef {{sent: number, rates: number[]}} Progress
@@ -28,6 +32,8 @@ const ratesAveraged = 10; // pieces are large, so a single poll's rate jumps abo
 const stillPolls = 3; // without a byte, after which a download has stopped; one answer may be too low
 const endedShown = 5;
 const certificateWarningMs = 14 * 24 * 3600 * 1000;
+/** @type {Record<CopyState, "good" | "warn" | "bad" | "faint">} */
+const copyTones = { delivered: "good", pulling: "warn", missing: "bad", repeating: "bad", failed: "bad", not_begun: "faint" };
 const keyItem = "tidemark-key";
 
 /** @type {Sample[]} */
@@ -285,7 +291,7 @@ function fillExportRow(row, e) {
 
 /** @param {Export} e @returns {[string, HTMLElement[]]} */
 function endedCells(e) {
-  const state = e.state === "expired" ? badge("warn", `expired (${e.reason})`) : badge("faint", e.state);
+  const state = e.verified ? badge("good", "verified") : badge("warn", e.state === "expired" ? `expired (${e.reason})` : `${e.state}, not verified`);
   return ["ended", [Object.assign(cell(e.bytes === undefined ? "ended while it was preparing" : `ended; its file had ${bytes(e.bytes)}`), { colSpan: 5 }), cell(state)]];
 }
 
@@ -298,19 +304,21 @@ function preparingCells(e) {
 
 /** @param {Export} e @param {Progress} known @returns {[string, HTMLElement[]]} */
 function activeCells(e, { sent, rates }) {
-  const done = Math.min(e.bytes, sent);
+  const repeating = sent > e.bytes; // so the count no longer says how far it has come
+  const done = repeating ? e.confirmed_bytes : sent;
   const recent = rates.slice(Math.max(0, rates.findIndex((r) => r > 0))); // since it began to move
   const stopped = recent.slice(-stillPolls).every((r) => r === 0);
   const rate = stopped ? 0 : recent.reduce((sum, r) => sum + r) / recent.length;
-  const secondsLeft = rate > 0 && done < e.bytes ? (e.bytes - done) / rate : null;
+  const secondsLeft = rate > 0 && sent < e.bytes ? (e.bytes - done) / rate : null;
   const late = secondsLeft !== null && secondsLeft > e.lease_left_s;
   let state = badge("good", "downloading");
   if (late) state = badge("bad", "will miss its lease");
-  else if (rate === 0 || done === e.bytes) state = badge("faint", done < e.bytes ? "waiting" : "sent");
+  else if (repeating && done < e.bytes) state = badge("bad", "repeating");
+  else if (rate === 0 || done === e.bytes) state = badge("faint", done < e.bytes ? "waiting" : "not verified yet");
 
   const bar = Object.assign(document.createElement("progress"), { value: e.bytes ? done / e.bytes : 1 });
   return [late ? "late" : "", [
-    cell(bar, `${bytes(done)} of ${bytes(e.bytes)}`),
+    cell(bar, `${bytes(sent)} of ${bytes(e.bytes)}`),
     element("td", "number", perSecond(rate), e.limited_by ? element("small", "", `limited by the ${e.limited_by}`) : ""),
     numberCell(secondsLeft === null ? "–" : duration(secondsLeft)),
     numberCell(duration(e.lease_left_s)),
@@ -353,6 +361,51 @@ function showExports(exports) {
   byId("exports-note").textContent = exports ? "There have been none yet." : "Only an admin key can see exports.";
 }
 
+/** @param {TableCopy} c */
+function tableBadge(c) {
+  const details = [
+    c.reason === "released" ? "cancelled, or not verified" : c.reason,
+    c.state !== "delivered" && c.bytes ? `${bytes(c.sent_bytes)} sent of ${bytes(c.bytes)}` : "",
+    c.state !== "delivered" && c.exports > 1 ? `${c.exports} exports` : "",
+  ].filter(Boolean).join("; ");
+  return badge(copyTones[c.state], `${c.table} ${c.state.replace("_", " ")}${details && ` (${details})`}`);
+}
+
+/** @param {ScheduleCopies} night */
+function copiesCard({ schedule, snapshot, closes_at, live, partners }) {
+  const counts = /** @type {CopyState[]} */ (["missing", "pulling", "delivered"]).flatMap((state) => {
+    const count = partners.filter((p) => p.state === state).length;
+    return [badge(count ? copyTones[state] : "faint", `${count} ${state}`), " "];
+  });
+  const left = duration(Math.max(0, Date.parse(closes_at) - Date.now()) / 1000);
+  return element("section", "card",
+    element("h2", "", `Copies of ${schedule} `, element("span", "faint", snapshot)),
+    element("p", "faint", ...counts, live ? `Partners have ${left} left.` : "The snapshot has ended, or has yet to be taken."),
+    element("table", "",
+      element("thead", "", element("tr", "", ...["Partner", "Copy", "Tables"].map((name) => element("th", "", name)))),
+      element("tbody", "", ...partners.map((p) =>
+        element("tr", "", element("td", "name", p.partner), cell(badge(copyTones[p.state], p.state)), cell(...p.tables.map(tableBadge)))))));
+}
+
+/** Keeps each card scrolled as it was. @param {ScheduleCopies[]} nights */
+function showCopies(nights) {
+  const [box, cards] = [byId("copies"), nights.filter((night) => night.partners.length).map(copiesCard)];
+  const scrolled = [...box.children].map((card) => card.scrollTop);
+  box.hidden = cards.length === 0;
+  box.replaceChildren(...cards);
+  for (const [i, card] of cards.entries()) card.scrollTop = scrolled[i] ?? 0;
+}
+
+/** A partner's last request says nothing of what a schedule owes it, so it is shown only for a partner that has no schedule. */
+async function refreshPartners() {
+  /** @type {[{schedules: ScheduleCopies[]}, {deliveries: Delivery[]}]} */
+  const [{ schedules }, { deliveries }] = await Promise.all([call("GET", "v1/copies"), call("GET", "v1/deliveries?latest=true")]);
+  if (!sessionStorage.getItem(keyItem)) return; // forgotten meanwhile
+  const scheduled = new Set(schedules.flatMap((night) => night.partners.map((p) => p.partner)));
+  showCopies(schedules);
+  showDeliveries(deliveries.filter((d) => !scheduled.has(d.owner)));
+}
+
 /** @param {Delivery} d */
 function deliveryRow(d) {
   const unverified = d.reason ? badge("warn", `not verified (${d.reason})`) : badge("faint", d.state);
@@ -376,7 +429,7 @@ function useKey(key) {
   else sessionStorage.removeItem(keyItem);
   byId("sign-in").hidden = Boolean(key);
   byId("sign-out").hidden = !key;
-  byId("deliveries-card").hidden = true;
+  byId("deliveries-card").hidden = byId("copies").hidden = true;
   deliveriesAt = -Infinity;
   byId("status").hidden = byId("health").hidden = byId("outages").hidden = true; // until the key has worked
 }
@@ -401,7 +454,7 @@ async function refresh() {
     showExports(exports);
     byId("status").hidden = byId("health").hidden = false;
     showProblem(null);
-    if (exports && performance.now() - deliveriesAt >= deliveriesPollMs) showDeliveries((await call("GET", "v1/deliveries?latest=true")).deliveries);
+    if (exports && performance.now() - deliveriesAt >= deliveriesPollMs) await refreshPartners();
   } catch (error) {
     if (error instanceof Refusal && [401, 403].includes(error.status)) useKey(null);
     showNoAnswer(error);

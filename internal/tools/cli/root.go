@@ -64,6 +64,7 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired. Sync has more.`
 		newRowsCommand(),
 		newExportsCommand(),
 		newDeliveriesCommand(),
+		newCopiesCommand(),
 		newSnapshotsCommand(),
 		newSchedulesCommand(),
 		newLoadsCommand(),
