@@ -967,6 +967,22 @@ paths:
                   next: {type: string, description: There may be more.}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/copies:
+    get:
+      operationId: listCopies
+      summary: List which partners have each schedule's latest snapshot (admin, partner)
+      responses:
+        "200":
+          description: The schedules whose latest time was in the last 35 days. A partner sees only itself, in those that have a table of its own.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [schedules]
+                properties:
+                  schedules: {type: array, items: {$ref: "#/components/schemas/ScheduleCopies"}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/snapshots:
     post:
       operationId: createSnapshot
@@ -1638,6 +1654,38 @@ components:
           column: {type: string}
           op: {type: string, enum: ["=", "!=", "<", "<=", ">", ">=", in, is null, is not null]}
           value: {nullable: true, description: 'Written as in a row, though a decimal may be a number. A list for "in", and none for the tests for null.'}
+    ScheduleCopies:
+      type: object
+      additionalProperties: false
+      required: [schedule, snapshot, due_at, closes_at, live, partners]
+      properties:
+        schedule: {type: string}
+        snapshot: {type: string, description: "The one for its latest time, even if that has yet to be taken, or has ended."}
+        due_at: {type: string, format: date-time}
+        closes_at: {type: string, format: date-time, description: "The end of the lease or the schedule's next time, whichever is first."}
+        live: {type: boolean}
+        partners:
+          type: array
+          description: Each partner's key that may take a table of the schedule, with those that need attention first.
+          items:
+            type: object
+            additionalProperties: false
+            required: [partner, state, tables]
+            properties:
+              partner: {type: string}
+              state: {type: string, enum: [delivered, pulling, missing]}
+              tables: {type: array, description: The worst first., items: {$ref: "#/components/schemas/TableCopy"}}
+    TableCopy:
+      type: object
+      additionalProperties: false
+      required: [table, state, exports, sent_bytes]
+      properties:
+        table: {type: string}
+        state: {type: string, enum: [failed, repeating, pulling, not_begun, delivered]}
+        reason: {type: string, description: "Why the last export ended, if it has failed."}
+        exports: {type: integer}
+        bytes: {type: integer, description: Of the newest export that has been measured.}
+        sent_bytes: {type: integer, description: "Of all the exports, uncompressed, and with repeats."}
     Delivery:
       type: object
       additionalProperties: false
@@ -1716,6 +1764,7 @@ components:
         storage_budget_bytes: {$ref: "#/components/schemas/Count"}
         lease_left_s: {type: number}
         sha256: {type: string, description: "Of the export's bytes, if the DELETE that finished it gave one."}
+        verified: {type: boolean, description: "Its client ended it with the report of a whole, checked copy."}
         confirmed_bytes: {$ref: "#/components/schemas/Count"}
         sent_bytes: {$ref: "#/components/schemas/Count"}
         bytes_per_s: {$ref: "#/components/schemas/Count"}

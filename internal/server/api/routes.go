@@ -109,6 +109,7 @@ func (s *server) routes() []route {
 		{pattern: piecesPattern, roles: partners, handle: s.listPieces},
 		{pattern: partsPattern, roles: partners, handle: s.listParts},
 		{pattern: "GET /v1/deliveries", roles: partners, handle: s.refreshed(s.listDeliveries)},
+		{pattern: "GET /v1/copies", roles: partners, handle: s.refreshed(s.listCopies)},
 		{pattern: "GET " + downloadPattern, handle: s.download, signed: true, download: true},
 		{pattern: "POST " + downloadPattern, handle: s.delta, signed: true, download: true},
 		{pattern: signedPiecesPattern, handle: s.listPieces, signed: true},
