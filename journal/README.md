@@ -75,6 +75,7 @@ Some entries keep words that the code and the manual no longer use.
 | [changed-cells](changed-cells.md) | Fetching only the cells that differ, by samples, hot fields and chunks, or from history | |
 | [piece-digests](piece-digests.md) | A digest that sees what the checksum misses | The Go client checks most pieces by [one hash](text-cost.md) instead. |
 | [schedules](schedules.md) | One scheduled instant for all partners | |
+| [copies](copies.md) | Which partners have last night's copy, and when to alert | |
 | [measured-exports](measured-exports.md) | Exports whose size the write path does not know, and slices that share one scan | |
 | [parts](parts.md) | Parquet and compressed files that the nodes make, and make again with the same bytes | |
 | [changes](changes.md) | Net changes, from the history's buckets or from a partner's own copy | |
