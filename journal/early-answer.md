@@ -20,3 +20,16 @@ A model-run tester stalled one disk of six for 500 ms every 5 s, which never mar
 |---|---|
 | Tell Raft that the entries are stable | It would then read them from a log that lacks them. |
 | Keep the store from getting ahead, by waiting for the log before a save | A replica would hold its mutex for the whole stall, and the stall would be back. |
+
+## What it gains
+
+Five nodes had twelve clients, which each wrote a row every 40 ms. One node, which led five or six of 24 ranges, had its syncs held for 500 ms of every 5 s, for 19 s. The two builds ran side by side, three times, on four cores.
+
+| | Without | With |
+|---|---|---|
+| Write p99, ms | 156, 22, 85 | 11, 16, 12 |
+| The slowest write, ms | 502, 500, 500 | 18, 25, 21 |
+| Writes over 200 ms | 44, 31, 39 | 0, 0, 0 |
+
+On sound disks it gained little that three runs could show: the median of a ledger's transaction on six nodes was 3.4, 2.9 and 3.5 ms without it, and 2.8, 3.2 and 2.8 with it.
+A stall still delays a write while one follower is down or slow too.
