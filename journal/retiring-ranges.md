@@ -58,4 +58,37 @@ The model treats a transaction as one key, and a Raft group as one machine. The 
 - **A late copy of a split** used to be harmless, since its key began a range for ever. In a successor it made a second range with a retired one's id. A split now names its founding. Nodes never send one twice, but the simulation does.
 - **A sleeping successor is never sent to an old disk.** Its leader takes the follower to be level, and no replica there announces itself. The status showed a whole cluster, and the next failure stopped the range.
   That held for any range that had come to the node after its image. A node now wakes, at its start, the ranges that the map gives it and that it lacks.
-- **A replica that lags may have yet to split.** Deleting it could take the second copy of a living half. This came from reading the code. So a table's ranges freeze only while all of them have leaders, and such a replica is deleted only once a majority of each half exists without it.
+- **A replica that lags may have yet to split.** Deleting it could take the second copy of a living half. This came from reading the code. So a table's ranges freeze only while all of them have leaders, and such a replica is deleted only once [another member has a later copy](bugs/retired-replica-in-the-way.md) of each half.
+
+## Figures
+
+Three storage nodes and an export node shared four crowded cores. A table of 6,000 rows and 4 MB was given 12,700 more ranges of one row each, and those rows were deleted.
+
+| Build | Ranges afterwards | `pull`, three times | Idle cores |
+|---|--:|--:|--:|
+| Before this change | 12,702 | 9.6, 10.4 and 13.0 s | 1.7 to 2.0 |
+| The first design, in which a successor also waits 10 s | 4, after 75 s | 1.17, 0.47 and 0.55 s | 0.07 |
+| A successor joins its neighbours at once | 3, after 41 s | 0.44, 0.30 and 0.32 s | 0.11 |
+
+The same table took 0.3 s before it had those ranges. The leader retires about 500 ranges a second, 256 at a time. The slowest read of a key that was being retired took 0.96 s, and most took under 0.03 s.
+Removing replicas one by one would have cost a flush and a sync each, so a node now removes a round's with one of each.
+
+A node's resident memory did not fall within a minute of that, from about 700 MB. Its live heap did: it was 21 MB after a like run with 3,000 ranges, of which about 6 MB still belonged to retired replicas. The cause of that remainder was not found.
+Each retired replica also leaves a tombstone of about 20 bytes in the store for good.
+
+**An hour of appending and purging.** Two tables each took 200 rows a second, with `--split-bytes 256KiB`, and were purged to their last 6,000 rows every minute. One was written with idempotency keys. Each made about 3,200 ranges, and no call failed.
+This was before successors joined at once, and before the store reclaimed deleted rows. Other work shared the cores, and the governor slowed the pulls for it.
+
+| Minutes | Ranges without keys | With keys | Memory of a node, MB | Store, MB | `pull` without keys, s | With keys, s |
+|---|--:|--:|--:|--:|--:|--:|
+| 2 to 9 | 81 to 86 | 107 to 483 | 143 to 213 | 10 to 32 | 0.5 to 3.1 | 0.6 to 4.0 |
+| 25 to 36 | 85 to 89 | 674 to 1,280 | 205 to 245 | 11 to 26 | 0.9 to 3.8 | 3.0 to 5.0 |
+| 49 to 60 | 84 to 89 | 728 to 1,321 | 217 to 250 | 12 to 35 | 0.9 to 2.9 | 3.2 to 4.9 |
+
+Ranges, memory and disk are level from the 25th minute on, when the first idempotency records have expired. So are the pulls, but their noise could hide a small drift: the quickest took 0.5 s at first, and 0.9 s at the end.
+
+## What is left
+
+- A lone empty range between two that have rows stays, and so does one at each end of a table.
+- An idempotency record keeps its range for 12 to 24 minutes, so a queue that the Go client fills keeps that much of its past. A successor could inherit the records, but they would pass through the catalog.
+- Ranges that were split off on purpose and never used still cost an export a millisecond each.
