@@ -122,6 +122,9 @@ type Export struct {
 	// Grant is what its owner's key confines it to. Only other keys are shown that, and not in lists or once it has ended.
 	Grant *Grant `json:"grant,omitempty"`
 
+	// KeyRevision counts the changes to its owner's key so far, and so tells a partner that its grant may have changed. Lists and ended exports leave it out.
+	KeyRevision uint32 `json:"key_revision,omitempty"`
+
 	// Schema describes the exported columns, and Where is as the request gave it. Lists and ended exports leave them out.
 	Schema *Table      `json:"schema,omitempty"`
 	Where  []Condition `json:"where,omitempty"`

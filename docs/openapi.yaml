@@ -1703,6 +1703,7 @@ components:
         columns: {$ref: "#/components/schemas/SliceColumns"}
         where: {$ref: "#/components/schemas/Where"}
         grant: {$ref: "#/components/schemas/Grant"}
+        key_revision: {type: integer, minimum: 1, description: "How often its owner's key has been changed so far. Absent if never, in lists, and once it has ended."}
         rows: {type: integer, format: int64}
         bytes: {type: integer, format: int64}
         checksum: {type: string}

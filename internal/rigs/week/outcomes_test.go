@@ -225,3 +225,16 @@ func TestAnInstantThatEndsIsReplacedUnlessItsExportWasDeleted(t *testing.T) {
 	stopped.ends(3)
 	b.sync(0, "other")
 }
+
+func TestARunFollowsAGrantWhoseConditionsChange(t *testing.T) {
+	r := newRig(t, 1, 4000)
+	r.link.failAfter(100_000)
+	s := r.start("books", "accounts")
+	await(t, "the link to fail", r.link.isDown)
+	r.shell("TIDEMARK_URL=" + r.cluster.URLs()[0] + " TIDEMARK_KEY=" + r.cluster.AdminKey() + " tidemark keys update " + partner + " --grant accounts --where 'id<=10'")
+	r.link.mend()
+	s.ends(0)
+	if verdict := r.shell("tidemark verify books"); !strings.Contains(verdict, "OK, 10 rows") {
+		t.Error(verdict)
+	}
+}

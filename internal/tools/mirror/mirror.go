@@ -87,8 +87,8 @@ type run struct {
 	lost     int // instants
 	pause    time.Duration
 	obstacle error // what it last waited for
-	// released is the copy whose exports were deleted in the last try, if any were.
-	released *Copy
+	// released has the exports that were deleted in the last try, if any were.
+	released []client.Export
 }
 
 // Run makes the target hold the job's tables.
@@ -224,7 +224,7 @@ func (r *run) deliver(ctx context.Context, exports []client.Export) ([]pull.Sums
 		order.Jobs[i].BaseIfQuicker = active.Bytes > alwaysComparedBytes
 	}
 	order.Copy = copyOf(r.memo.Key, exports)
-	if r.released != nil && r.released.hasGrantOf(order.Copy) {
+	if r.released != nil && haveOneGrant(r.released, exports) {
 		return nil, errCancelled
 	}
 	r.released = nil
@@ -277,7 +277,7 @@ func (r *run) afterFailure(ctx context.Context, exports []client.Export, resumed
 	case resumed && !r.gained.Load(): // they ended before this try, and a node learned that late
 		again = true
 	case ended && reason.Reason == base.EndReleased: // only new exports can tell whether the key has changed, or someone meant to stop it
-		r.released, again = new(copyOf("", exports)), true
+		r.released, again = exports, true
 	case ended && r.lives(ctx, export):
 		again = r.patience.Allows(cause)
 	default:

@@ -81,9 +81,13 @@ func (c Copy) sameAs(other Copy) bool {
 	return len(c.Tables) == len(other.Tables) && !slices.ContainsFunc(other.Tables, func(t Table) bool { return !c.has(other.SnapshotTS, t) })
 }
 
-// hasGrantOf reports whether nothing shows that two copies were made under different grants. Conditions show only at one instant.
-func (c Copy) hasGrantOf(other Copy) bool {
-	if c.SnapshotTS == other.SnapshotTS {
+// haveOneGrant reports whether nothing shows that two sets of exports were made under different grants.
+// A node of release 0.5 gives no revision, and conditions then show only at one instant.
+func haveOneGrant(earlier, later []client.Export) bool {
+	c, other := copyOf("", earlier), copyOf("", later)
+	if later[0].KeyRevision > earlier[0].KeyRevision {
+		return false
+	} else if c.SnapshotTS == other.SnapshotTS {
 		return c.sameAs(other)
 	}
 	return slices.EqualFunc(c.Tables, other.Tables, func(a, b Table) bool { return reflect.DeepEqual(a.Schema, b.Schema) })
