@@ -30,6 +30,12 @@ func TestPostgreSQLKeepsWhatIsThePartnersWhenAllRowsAreReplaced(t *testing.T) {
 	must.Equal(t, "the rows of a table that inherits", d.sql("SELECT id FROM archive"), "9")
 	d.sql("DROP TABLE archive")
 
+	d.sql(`CREATE SCHEMA parted; CREATE TABLE parted.accounts (id bigint PRIMARY KEY, name text) PARTITION BY HASH (id);
+		CREATE TABLE part PARTITION OF parted.accounts FOR VALUES WITH (MODULUS 1, REMAINDER 0); CREATE UNIQUE INDEX ON part (name);
+		INSERT INTO part VALUES (1, 'a'), (2, 'b'); CREATE TABLE notes (id bigint REFERENCES part ON DELETE CASCADE); INSERT INTO notes VALUES (1)`)
+	d.sync(7, d.url+"&search_path=parted", "accounts", "--adopt")
+	must.Equal(t, "the rows that refer to a partition", d.sql("TABLE notes"), "1")
+
 	replace("name", "id:int64 name:string", `{"id":1,"name":"a"}`)
 	d.says(7, `"mine"`)
 	must.Equal(t, "the rows", d.sql(all), want)

@@ -82,7 +82,8 @@ func (t *Target) find(ctx context.Context, table, relation string) (*found, erro
 	var description []byte
 	err := t.conn.QueryRow(ctx, `SELECT c.oid, relkind IN ('r', 'p'),
 			(SELECT conname FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p'),
-			EXISTS (SELECT FROM pg_constraint WHERE confrelid = c.oid AND confdeltype IN ('c', 'n', 'd')),
+			EXISTS (WITH RECURSIVE family AS (SELECT c.oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = family.oid)
+				SELECT FROM pg_constraint WHERE confrelid IN (TABLE family) AND confdeltype IN ('c', 'n', 'd')),
 			relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
 			(SELECT description FROM `+t.qualified(madeTable)+` WHERE name = $2 AND relation = c.oid)
 		FROM pg_class c WHERE c.oid = to_regclass($1)`, relation, table).Scan(&f.oid, &isTable, &primaryKey, &f.cascades, &f.hasHeirs, &description)
