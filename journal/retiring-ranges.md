@@ -57,7 +57,7 @@ The model treats a transaction as one key, and a Raft group as one machine. The 
   A range now answers a second prepare of one attempt as stale. A recovery that joins two lost neighbours had the same hole.
 - **A late copy of a split** used to be harmless, since its key began a range for ever. In a successor it made a second range with a retired one's id. A split now names its founding. Nodes never send one twice, but the simulation does.
 - **A sleeping successor is never sent to an old disk.** Its leader takes the follower to be level, and no replica there announces itself. The status showed a whole cluster, and the next failure stopped the range.
-  That held for any range that had come to the node after its image. A node now wakes, at its start, the ranges that the map gives it and that it lacks.
+  That held for any range that had come to the node after its image. A node now [wakes the ranges](bugs/old-disk-beside-sleeping-leaders.md) in which the map shows it to be behind.
 - **A replica that lags may have yet to split.** Deleting it could take the second copy of a living half. This came from reading the code. So a table's ranges freeze only while all of them have leaders, and such a replica is deleted only once [another member has a later copy](bugs/retired-replica-in-the-way.md) of each half.
 
 ## Figures

@@ -58,6 +58,7 @@ type Keeper struct {
 	hurriedAt  time.Duration
 	shedAt     time.Duration
 
+	arrears      arrears
 	survey       atomic.Pointer[control.Survey] // waiting for the next heartbeat
 	historyBytes atomic.Int64
 	unconverted  atomic.Int64
@@ -114,9 +115,6 @@ func (k *Keeper) startTask(name any, f func(context.Context)) {
 func (k *Keeper) round(view *meta.View, urgent bool) {
 	k.Coordinator.Tidy(forgetWithin)
 	k.bootstrapTables(view)
-	if k.replicas == nil {
-		k.reportLacked()
-	}
 	k.startTask("remember", func(context.Context) {
 		if err := k.Remember(view); err != nil {
 			k.Logger.Warn("could not save the list of members", "error", err)
@@ -129,6 +127,7 @@ func (k *Keeper) round(view *meta.View, urgent bool) {
 		k.compared, k.comparedAt = now, k.uptime()
 		k.syncReplicas(view)
 		k.tidyRecoveries(view)
+		k.wakeRangesInArrears()
 	}
 	var suspects []suspect
 	for r, w := range k.replicas {
@@ -188,17 +187,6 @@ func (k *Keeper) visit(view *meta.View, r *replica.Replica, w *replicaStats) []s
 	}
 	k.unpinOrSplit(view, r, d, w)
 	return k.suspectsIn(r, w)
-}
-
-// reportLacked follows a start, and has the leaders of the ranges that are missing here send them.
-func (k *Keeper) reportLacked() {
-	var lacked []base.Descriptor
-	for _, r := range k.Ranges.All() {
-		if _, member := r.Descriptor.On(k.Host.Node); member && k.Host.Replica(r.Descriptor.ID) == nil {
-			lacked = append(lacked, r.Descriptor)
-		}
-	}
-	k.Host.WakeOthers(lacked)
 }
 
 // bootstrapTables creates this node's replicas of new tables, even of one that has to be closed already.

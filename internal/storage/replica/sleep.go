@@ -92,10 +92,10 @@ func (g *group) followToSleep(m *wire.Message) {
 	}
 }
 
-// WakeOthers wakes the members of some ranges that have a replica on this node, which it lacks, as after a start on an old disk. A sleeping leader would never find that out.
-func (h *Host) WakeOthers(lacked []base.Descriptor) {
+// WakeOthers wakes the members of some ranges whose replicas on this node are missing or out of date, as after a start on an old disk. A sleeping leader would never find that out.
+func (h *Host) WakeOthers(behind []base.Descriptor) {
 	h.steps.Push(func() {
-		for _, d := range lacked {
+		for _, d := range behind {
 			for _, member := range d.Replicas {
 				if member.ID.Node() != h.Node { // it speaks as no member, and so vouches for nothing
 					h.raft.out.Add(d.ID, wire.WakeUp, &raftpb.Message{From: uint64(observerID(h.Node)), To: uint64(member.ID)})

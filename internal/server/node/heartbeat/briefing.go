@@ -35,6 +35,7 @@ func (s *Sender) absorb(b *control.Briefing) {
 	}
 	s.pollMetaGroup(b)
 	s.cfg.Router.Map.Update(b.Ranges...)
+	s.cfg.Keeper.NoteRanges(b.Ranges)
 	s.mapSeen.Store(uint64(b.Map))
 	if b.Catalog == nil {
 		if b.Progress != nil {
