@@ -70,6 +70,20 @@ Hashes of 12 bits would cut that by about 30%, by arithmetic, if a fourth questi
 A comparison costs the client about 2 µs a row of 600 bytes, reading the base and checking included, of which a third is copying. It costs the node 5 to 8 CPU seconds a GB, on a machine where rendering took 18 and sending a cached copy 0.2,
 since each of the three questions decodes the piece again. A second partner with the same base cost it 0.4.
 
+These are runs of `bench second-night --dev 3 --export-nodes 2` at `211259dd` and its parent, on one machine of 32 cores that ran the nodes and all forty partners. A whole copy took 90.6 MB and 14.6 to 14.7 s each time.
+
+| Night | Bytes, both ways | Aim | Longest wait | Of a whole copy's | The link's own time |
+|---|--:|--:|--:|--:|--:|
+| Three cells; three runs | **17.0%** | 20% | 4.9, 5.5, 6.7 s | **34%, 38%, 46%** | 2.2 s |
+| And a member | **18.6%** | 35% | 10.7 s | 73% | 2.4 s |
+| Three cells, held | **12.3%** | 15% | 4.9 s | 33% | 1.8 s |
+| And a member, held | **13.1%** | 17% | 5.6 s | 38% | 1.9 s |
+
+**The aim of a quarter of the wait, 3.6 s, is missed.** The wait is not for the link, nor for round trips, since a held night has fewer of both and takes as long. It is for the one machine's cores:
+forty partners rebuild and check 24 GB, which at 2 µs a row is 80 CPU seconds, and the nodes render and answer in about 15 more. That is 3 s of all 32 cores, from figures of another machine, and the other 2 s were not traced.
+The runs of 6.7 and 10.7 s were those in which the machine waited for its host's cores, for 28 and 63 s in all. One partner, with the replies cached, took the link's own time: 0.68 s for 181 MB, where a whole copy took 4.35.
+I suspected the memory that wide windows hold, but a window a quarter as wide made no difference that three runs on a crowded machine could show. Partners on machines of their own have not been measured.
+
 These are single runs of `pull` through a proxy, for 178 MB that the node had cached, with two cells of every row changed. Times are in seconds.
 
 | Link, and round trip | Whole | With the base | Before the window was widened | With a useless base |
