@@ -88,3 +88,7 @@ We had reckoned on a gain of 1.4 times, from the idle time alone. It was 1.9 in 
 
 The export nodes are now busy for nearly nine tenths of the time, at 68% of the limit. Their programs compute for 31 to 33% of it, which the limit leaves out: rendering costs about 11 CPU seconds for each GB of this table, over half of it in packing strings.
 Beyond that only fewer bytes help, as on [the second night](second-night.md).
+
+## The settlement night on machines
+
+On one machine this night's nodes share cores and a disk. On 12 + 3 separate machines, with a zone killed, how many of 600 partners are in time, beside release 0.5 on the same machines, and where does their time go?
