@@ -43,7 +43,7 @@ type Config struct {
 	MaxExports  int
 	MemoryLimit int64         // of this node, in bytes
 	DeadAfter   time.Duration // how long a node may be silent before its replicas are rebuilt
-	// ExportDeadAfter, unless it is zero, takes its place for export nodes.
+	// ExportDeadAfter, unless it is zero, takes its place for export nodes, though one keeps its ranges for DeadAfter while each has another observer.
 	ExportDeadAfter time.Duration
 	// OneObserver gives no range a second observer.
 	OneObserver bool

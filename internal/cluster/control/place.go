@@ -133,14 +133,31 @@ func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
 
 // exporters describes the export nodes to the planner. The caller holds l.mu.
 func (l *Leader) exporters(s situation) placement.Exporters {
-	e := placement.Exporters{Nodes: l.plannerNodes(meta.ExportNode.Among(s.members)), Held: map[base.NodeID]int{}}
+	members := meta.ExportNode.Among(s.members)
+	e := placement.Exporters{Nodes: l.plannerNodes(members), Held: map[base.NodeID]int{}}
 	e.Seconds = !l.OneObserver && l.Book.Transport.Version() >= base.SecondObserversSince
-	for _, n := range e.Nodes {
+	for i, n := range members {
 		if r := l.nodes[n.ID]; r != nil {
 			e.Held[n.ID] = r.load.Replicas
 		}
+		// Seeding its ranges elsewhere would take the other nodes' cores from the partners, and would be undone when it returns.
+		if e.Nodes[i].Leaving && n.Staying() && l.wholeSilence(n.ID) <= l.DeadAfter {
+			e.Nodes[i].Leaving = isMissed(n.ID, e.Nodes, s.ranges)
+		}
 	}
 	return e
+}
+
+// isMissed reports whether an export node observes a range that has no other observer that is up.
+func isMissed(node base.NodeID, nodes []placement.Node, ranges []meta.Range) bool {
+	up := map[base.NodeID]bool{}
+	for _, n := range nodes {
+		up[n.ID] = n.Up && n.ID != node
+	}
+	return slices.ContainsFunc(ranges, func(r meta.Range) bool {
+		o := r.Descriptor.Observers()
+		return (o.First == node || o.Second == node) && !up[o.First] && !up[o.Second]
+	})
 }
 
 // place enters what leaders have reported in the range map, and starts the moves that follow from it.

@@ -164,3 +164,34 @@ func TestARangeWithNoVoterLeftIsRecoveredFromTheObserverThatHasComeFurther(t *te
 		})
 	}
 }
+
+func TestAnAbsentExportNodeKeepsItsRangesWhileTheyHaveOtherObservers(t *testing.T) {
+	const deadAfter, exportDeadAfter = 2 * time.Minute, 10 * time.Second
+	soon := func(cfg *node.Config) { cfg.ExportDeadAfter = exportDeadAfter }
+	Run(t, Options{Storage: 3, Export: 3, DeadAfter: deadAfter, Tune: soon}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		s := c.newSliced(2000)
+		c.awaitObservers(2)
+		ranges, held := c.Status().Ranges, c.sumOf("replicas", c.Export[1:]...)
+		if held == 2*ranges {
+			c.Fatalf("the first export node observes nothing")
+		}
+		c.Export[0].Kill()
+		time.Sleep(4 * exportDeadAfter)
+		if now := c.sumOf("replicas", c.Export[1:]...); now != held {
+			c.Fatalf("the others went from %d observers to %d, though every range had one", held, now)
+		}
+		c.Export[1].Kill()
+		time.Sleep(4 * exportDeadAfter)
+		if now := c.sumOf("replicas", c.Export[2]); now != ranges {
+			c.Fatalf("the last node observes %d of %d ranges", now, ranges)
+		}
+		c.Export[1].Start()
+		time.Sleep(deadAfter)
+		if now := c.sumOf("replicas", c.Export[1:]...); now != 2*ranges {
+			c.Fatalf("after the longer wait, %d ranges have %d observers", ranges, now)
+		}
+		c.Export[0].Start()
+		s.end()
+	})
+}

@@ -21,7 +21,7 @@ const (
 	sharedMemory = "none, but the nodes' rows share an eighth of the machine's"
 )
 
-// exportDeadAfter is the default for export nodes. It is short, since their ranges have one observer fewer until others have taken over.
+// exportDeadAfter is the default for export nodes. It is short, since voters must scan a range that has no observer.
 const exportDeadAfter = time.Minute
 
 // nodeSettings are the flags that tune a node. The commands that start nodes check them, and hand them on.
@@ -43,7 +43,7 @@ func newNodeSettings(defaultMemory string) *nodeSettings {
 	s.flags.Lookup("split-bytes").DefValue = "256MiB"
 	s.flags.IntVar(&s.maxExports, "max-exports", 2048, "most active exports in the cluster")
 	s.flags.IntVar(&s.observers, "observers", 2, "how many export nodes keep each range: 2, or 1 to halve their disk and their work for writes, and have storage nodes stand in for one that fails")
-	s.flags.DurationVar(&s.deadAfter, "dead-after", 15*time.Minute, "rebuild a node's replicas once it has been silent this long; unless this is given, an export node's after a minute")
+	s.flags.DurationVar(&s.deadAfter, "dead-after", 15*time.Minute, "rebuild a node's replicas once it has been silent this long; unless this is given, an export node's after a minute if they have no other observer")
 	// With this, a cluster that has lost power comes back by itself although a node stays dead. It is off because a disk that is put back from an image
 	// can then lose acknowledged writes. Turn it on where images are never restored. journal/demoting-silent-voters.md has the cases.
 	s.flags.BoolVar(&s.trustDisks, "trust-disks", false, "vouch at every start that this node's disk was not put back from an image")
