@@ -61,6 +61,7 @@ History leaves the cache little room there, so we infer that the downloads no lo
 
 ## What is left
 
+- Exports are admitted by a forecast with 30% of slack. If the cluster's pace then falls by more than that, some miss their leases, and all may in the next case.
 - Nothing is saved when an export node's link is what is full, or among readers that confirm no part.
 - Measuring takes 10 s of equal shares between verdicts, which is a third of the time when the deadline is under three minutes away.
 - Where export nodes share the storage nodes' cores, partners have waited ten times as long as their links needed, while read p99 still doubled. That pace is unchanged. It follows the machine's idle cores, and the machine had none while this was built.

@@ -45,4 +45,4 @@ An attempt that has begun can also outlast the time that was kept for it.
 
 The backlog still drains only at the spare capacity. On nearly full cores, writes were slow for 10 s and more after the stall. We tried nothing new for that.
 `admission.TestWritesHaveCaughtUpFiveSecondsAfterAStall` shows it in the model of admission, and is expected to fail: at four fifths of a leader's capacity, a write that begins 5 s after the stall takes 2.7 s.
-The refusals, and [the collapse that can follow](../ending-an-overload.md#a-smaller-model), show only in the test on real nodes.
+The refusals, and [the collapse that can follow](../ending-an-overload.md#a-smaller-model), show only in the test on real nodes. That runs only with `TIDEMARK_LATENCY_TEST=1`.

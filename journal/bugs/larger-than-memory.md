@@ -97,6 +97,9 @@ The fifth cause is thus open, and its model, `governor.TestExportsSlowReadsFromA
 
 ## What is left
 
+Before release 0.5, read p99 reached 5.2 times its baseline, and 27 on a host that took CPU time away. With writes that change a few cells, it is now [up to 1.6 times](../cost-of-what-changed.md) over two minutes.
+Keeping history takes cores and disk however slowly partners download, and no export is refused for that. The governor also does not notice a disk that slows by under a millisecond.
+
 **On nearly full cores the pin does the harm, so no pace is enough.** An experimental build changed the export nodes' pace every 4 s, with 1,200,000 rows and a warm-up of 30 s.
 The figures are medians over seconds, from one night each, which we gave up after 36 s.
 

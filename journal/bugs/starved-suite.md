@@ -36,6 +36,8 @@ A node with no idle time is meant to give exports 50 millicores. The five storag
 **An attempt that failed.** We had the governor learn for how many periods in a row each signal is often slow, and lower the limit only for a longer stretch. That cured the governor's model, and did nothing on real nodes.
 The model's work takes whatever it is given, so it had neither of the first two causes. Holding the limit at 50 millicores is no fix either, since that would swamp a link of 100 Mbit/s.
 
+The partner's 90 s are tested only on real nodes, with `TIDEMARK_STARVED_TEST=1`.
+
 **What is left.** The suite's plain partner takes the file in about 140 requests, one after another, each from a random node. It spends 45 to 65 s of its 90 waiting for the paused nodes to time out, and a pin takes up to 10 s.
 That leaves about 0.15 s for a request, on cores where the slower point reads take 0.2 s. With no pace at all a request took 0.14 s, and at the intended pace it takes 0.35 s.
 So this run passes only if exports do not make way for live traffic. We did not change the suite's limit or its partner.
