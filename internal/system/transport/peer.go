@@ -14,13 +14,18 @@ import (
 const (
 	minBackoff = 10 * time.Millisecond
 	maxBackoff = 250 * time.Millisecond
+	// After a dial that was taken but not answered, the next waits for twice as long each time, up to maxUnanswered.
+	maxUnanswered = 12 * time.Second
+	// answerTimeout is how long such a dial keeps its place in the queue of whatever took it.
+	answerTimeout = time.Minute
 	// forgetAfter ends the redialling of an address that nobody asks about any more.
 	forgetAfter = 30 * time.Second
 )
 
 var (
-	errReplaced = errors.New("the peer has made a new connection")
-	errMisled   = errors.New("the address led to another process")
+	errReplaced   = errors.New("the peer has made a new connection")
+	errUnanswered = errors.New("the connection was taken, but its handshake has no answer yet")
+	errMisled     = errors.New("the address led to another process")
 )
 
 // peer is the state of one target. Its plain fields are guarded by Transport.mu.
@@ -190,14 +195,15 @@ func (t *Transport) startDialingLocked(p *peer, delay time.Duration) {
 
 // keepDialing runs until p has a connection, whichever end made it, or is no longer wanted.
 func (t *Transport) keepDialing(p *peer, delay time.Duration) {
-	began := t.now()
+	began, grace := t.now(), handshakeTimeout
 	for t.sleep(delay-rand.N(delay/2+1), p.redial) && t.shouldDial(p) {
 		delay = min(max(2*delay, minBackoff), maxBackoff)
-		l, err := t.dialLive(p.target, quick)
+		err := t.dialOnce(p, grace)
 		switch {
 		case err == nil:
-			t.workers.Go(l.run)
-			began, delay = t.now(), minBackoff
+			began, delay, grace = t.now(), minBackoff, handshakeTimeout
+		case errors.Is(err, errUnanswered):
+			grace = min(2*grace, maxUnanswered)
 		case errors.Is(err, errDuplicate) && t.now()-began < handshakeTimeout:
 			// The duplicate connection that was chosen is about to arrive, or to be found dead.
 		default:
@@ -207,6 +213,32 @@ func (t *Transport) keepDialing(p *peer, delay time.Duration) {
 			}
 		}
 	}
+}
+
+// dialOnce dials p. If the handshake has no answer in time, the peer is down, and it waits for a grace before it returns errUnanswered.
+// The handshake goes on even then. Whatever took the connection may be slow to accept, and a new one would only join the end of its queue.
+func (t *Transport) dialOnce(p *peer, grace time.Duration) error {
+	ended := make(chan error, 1)
+	t.workers.Go(func() {
+		l, err := t.dialLive(p.target, timeouts{quick.connect, answerTimeout})
+		if err == nil {
+			t.workers.Go(l.run)
+		}
+		ended <- err // a transport that closes ends the dial
+	})
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(quick.handshake):
+	}
+	t.markDown(p.target, errUnanswered)
+	select {
+	case err := <-ended:
+		return err
+	case <-p.redial:
+	case <-time.After(grace):
+	}
+	return errUnanswered
 }
 
 // dialPatiently keeps one slow dial going beside the quick ones. Those notice at once that a cut has healed, but may all be too short.
