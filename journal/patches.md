@@ -58,6 +58,7 @@ It ignores the base's version there, since replicas flush at different times.
 
 At first it applied the patch by bytes, and so failed if a replaced cell had another length in the other replica's version. It now walks that version by the table's cells, and skips as many as the patch inserts.
 `whole.TestARowIsMendedFromAnOlderBaseWhoseCellsHaveOtherLengths` stalled before that. Its first two forms passed without the fix, since one replica or the other still had a patch from the right base.
+Its third form stalled in 4 runs of 36, and we first suspected the leader's early answer. The blocks showed another cause. The last flush made a fourth layer of files on one replica, and the compaction of those raced with the node's stop. If it won, the patch had joined its base, so the test spoiled every copy of the row's last version, and the nodes rightly refused to serve it. The test now sets off that compaction earlier, and checks the blocks before it spoils any.
 
 **What is left.** That joining fails if the segment has no sums to prove it, or if a cell that the patch keeps has changed since the other replica's version, in which case no disk has its value. A recovery does not try it, and leaves such a row out and names it.
 So with bad blocks on *every* replica, somewhat more rows can need an operator than before. A row's base also stays in use for longer, where a whole write would have replaced a block that had silently gone bad.

@@ -101,13 +101,19 @@ func layered(c *Cluster) (_ *cards, first, second []card) {
 	return t, first, second
 }
 
-// spoil spoils the blocks of a machine's rows that have a text.
-func (t *cards) spoil(m *Machine, text string) {
-	blocks := slices.DeleteFunc(blocksOf(m), func(b dataBlock) bool {
+// blocksWith returns a machine's blocks in which one row or patch has all of some texts.
+func blocksWith(m *Machine, texts ...string) []dataBlock {
+	return slices.DeleteFunc(blocksOf(m), func(b dataBlock) bool {
 		return !slices.ContainsFunc(b.records, func(r storedRecord) bool {
-			return strings.HasPrefix(r.key, statemachine.RowSpace) && strings.Contains(r.value, text)
+			lacks := func(text string) bool { return !strings.Contains(r.value, text) }
+			return strings.HasPrefix(r.key, statemachine.RowSpace) && !slices.ContainsFunc(texts, lacks)
 		})
 	})
+}
+
+// spoil spoils the blocks of a machine's rows that have a text.
+func (t *cards) spoil(m *Machine, text string) {
+	blocks := blocksWith(m, text)
 	if len(blocks) == 0 {
 		t.Fatalf("%v has no block with %.20q", m, text)
 	}
@@ -288,24 +294,30 @@ func TestARowIsMendedFromAnOlderBaseWhoseCellsHaveOtherLengths(t *testing.T) {
 	eachSeed(t, Options{Storage: 2}, func(c *Cluster) {
 		c.Clients.Rest(true)
 		table := newCards(c, 60)
+		first := table.rows[30]
 		table.flush()
 		table.tagWords++
 		table.retag()
 		second := table.rows[30]
 		table.flush()
 		c.Storage[0].Stop()
-		editStore(c.Storage[0], func(b *store.Buffer) { // as a compaction would
-			b.Scan(statemachine.RowSpace, statemachine.RowSpace+"\xff", func(key, value []byte) bool {
-				b.Set(string(key), bytes.Clone(value))
-				return true
+		for range 2 { // The fourth layer of files sets off a compaction. That must come now, or it would take in the last patch too.
+			editStore(c.Storage[0], func(b *store.Buffer) {
+				b.Scan(statemachine.RowSpace, statemachine.RowSpace+"\xff", func(key, value []byte) bool {
+					b.Set(string(key), bytes.Clone(value))
+					return true
+				})
 			})
-		})
+		}
 		c.Storage[0].Start()
 		c.AwaitWhole()
 		table.retag()
 		time.Sleep(time.Second)
 		for _, m := range c.Storage {
 			m.Stop()
+		}
+		if len(blocksWith(c.Storage[0], first.Tag)) > 0 || len(blocksWith(c.Storage[0], second.Memo, table.rows[30].Tag)) > 0 {
+			c.Fatalf("the first machine should have only the second version, and a patch from that to the third")
 		}
 		table.spoil(c.Storage[0], second.Memo)
 		table.spoil(c.Storage[1], second.Tag)
