@@ -2,6 +2,7 @@
 
 The journal has one entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 An entry describes the product as it was when the decision was made, and its figures belong to the commits that it names. [The docs](../docs/architecture.md) describe the product as it is now.
+Some entries end with *the rules at cluster version 6*, which are the fine points that the docs link to.
 The last column below says where an entry describes a mechanism that has since been removed or replaced.
 
 | Term | Meaning |
@@ -35,7 +36,7 @@ Some entries keep words that the code and the manual no longer use.
 | [latency-gates](latency-gates.md) | Telling harm to live traffic from noise | |
 | [modelled-cluster](modelled-cluster.md) | Delay and stolen CPU on one machine, beside the real ones | |
 | [nights-on-machines](nights-on-machines.md) | The new reads and commits, on separate machines | |
-| [where-the-time-goes](where-the-time-goes.md) | The brief's night on machines beside its limit, and sparing a slow export node from sending | |
+| [where-the-time-goes](where-the-time-goes.md) | A large table's night on machines beside its limit, and sparing a slow export node from sending | |
 | [table-shapes](table-shapes.md) | Tables to tune on, and tables only to report on | |
 | [settlement-night](settlement-night.md) | Judging hundreds of unequal partners, and the loss of a zone | The precedence of sorts, by [settlement-speed](settlement-speed.md) |
 | [settlement-speed](settlement-speed.md) | Serving the shortest export first, and what else that night waits for | How sections are asked for, and the rank of a sort, by [sorting-first](sorting-first.md) |

@@ -86,3 +86,10 @@ A request for a new instant waits until none has come for 150 ms, and at most 1.
 - An export of a named snapshot never waits, so the settlement night pays only 150 ms, once, for its snapshot.
 - The last request of a rush waits 150 ms under either limit. A limit of 400 ms would start the first ones 0.8 s sooner, but a rush of one second would get three instants. Each slice is then measured again, and each later whole copy is [patched](text-cost.md#the-wait-for-the-instant).
 - A large table could be armed during the wait, which would save up to 1.2 s. But requests can now join until the arming ends, and that window would shrink from 2.4 s to 1.2 s. A request that missed it would wait for a second pin of 2.5 s.
+
+## The rules at cluster version 6
+
+When the cluster is saturated, the meta leader takes the present rate of sending as the capacity, shares it equally among the downloads that can use it, and forecasts when each will finish.
+
+When many partners arrive before a rate has been measured, the cluster assumes 100 MB/s from each export node, or else 10 MB/s from each storage node, and tells those that would not fit to come back in 4 s. A lease of under 10 minutes skips that wait.
+For a minute after an export node has gone or come, the rate says little, so the cluster judges by those assumptions again, unless it was refusing exports already.

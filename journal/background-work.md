@@ -57,3 +57,10 @@ gates now pass.** In two of the three later ones the worst window for writes was
 
 On three nodes under uniform writes, keeping old versions and saving them was about 2% of the profile. The nodes used 4.9 cores
 with the instants and 5.0 without, in one run.
+
+## The rules at cluster version 6
+
+While a node serves requests, each flush or compaction rests for four fifths of the time, and hands the disk only 64 KiB at once. Compactions that give back history go first.
+The rests shorten, and then stop, as the store falls behind or the disk fills.
+Runs are written at the pace of a flush, and are synced before the flush that has their pointers.
+[Another entry](compaction-order.md) measures the order of compactions.

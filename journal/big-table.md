@@ -52,3 +52,28 @@ We suspect that the export nodes' scans queued ahead of the storage nodes' reads
 - On the table of 100 GB, the writes were Zipf 0.99, at 6,750 rows a second, so the slowest partner saw 0.19 writes a row. Production's 1.08 would have needed 39,000 wide rows a second.
   History at that churn is measured only on smaller tables.
 - The machines' disks are virtual, and the host may have cached what the nodes could not.
+
+## The night in brief
+
+The table had 60 million rows of 1,667 bytes, and took 6,750 row writes and 32,000 reads a second, Zipf 0.99. It ran on 16 storage and 6 export nodes, on [the usual machines](../docs/performance.md#the-nightly-pull-on-16-machines).
+Each storage node had 5 GB of memory, page cache included, for 18 GB of files. Forty partners each took their own instant, spread over 19 minutes, and one more took 27 minutes over its copy.
+A storage node was killed in the middle, and started again 20 s later. This is one run.
+
+    tidemark bench --rows 60000000 --width 1667 --writes 6750 --reads 32000 --start staggered --spread 19m --slow 24m \
+        --warmup 60s --baseline 3m --expect-losses 1 --worker I/8 --load-workers 4 --coordinator HOST:7300
+
+| | Measured |
+|---|---|
+| Copies, reads and writes | All 41 copies equalled the replay, all 56 million reads were right, and all 2.5 million transactions committed. |
+| Wait for a copy | 309 s at most, and 146 s at the median |
+| Slowest `POST /v1/exports` | 0.8 s |
+| A copy | 22 GB on the wire, and 238 s of server CPU |
+| Files before the night | 392 GB, which is 0.98 of the text for each of four replicas |
+| Held at the peak, in all nodes | 6.6 GB of history, and 26 GB of cache |
+| Cleanup, by file sizes | 3.3 s |
+| Read p99 | 12.4 ms, against 12.0 before the night and 8.3 after it. Its worst 30 s were **1.64** times the first baseline. |
+| Write p99 | 94 ms, against 102 before and 49 after. It reached **5 s** while the killed node caught up. [The remedy](returning-node.md) has not been measured at this size. |
+| Verdict | **Void** for latency, because the baselines differ. Every other gate passed. |
+
+That night's slow partner saw 0.19 writes a row. [A night with production's 1.08](#a-smaller-table-with-productions-churn) ran on a table of 10 GB, with all nodes on one machine and one disk.
+It too passed every other gate and was void for latency. Its usual read p99 was **2.2** times the baseline's while quick partners were downloading. No single run on a large table has yet shown every promise kept.

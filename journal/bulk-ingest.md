@@ -112,3 +112,13 @@ Sorting one run while the last is written, which that build also added, gained n
 | Parts | 5.4 s | 0.16, 0.17 | 0.40, 0.66 | 0.9, 1.0 | 11, 2.2 |
 
 **A wait that we did not expect.** One part in 26 waited 0.7 s for its election. Its first request for a vote had come while a peer was still taking the files, just before such early requests were dropped. They are now kept while the range is arriving.
+
+## The rules at cluster version 6
+
+The rows of a [load](../docs/http.md#loads) pass through no log. One node parses each part, totals it, and writes the store's files. The meta group then enters the part's range in the map, under an id that follows from its rows,
+and its replicas and its observers begin with those files. So a retry on any node makes the same replicas, and a node that misses the files is sent a Raft snapshot.
+The hidden table can take its name once its ranges have every key, and each has had a leader.
+
+## Rates in brief
+
+Sorted NDJSON is the fastest input. With four nodes and the client on eight AMD EPYC cores, it loads at 260 MB/s, or 205 with `--create`, and shuffled rows at 150. [An earlier section](#figures) has the method, and how that grows with the nodes.

@@ -108,3 +108,8 @@ These are single runs of `pull` through a proxy, for 178 MB that the node had ca
 - A resumed pull reads its base from the start, as it does its own part file.
 - The nodes' signed parts cannot be made from changes, so a folder of them is fetched whole. `sync` writes its own Parquet.
 - A client and a node of which only one is of release 0.5 exchange whole pieces. Keeping the old comparison for them would have kept its hash in every index, and the code that picked rows from a block.
+
+## The rules at cluster version 6
+
+Comparing takes three round trips for each piece, uploads a byte or two for each row, and costs the nodes far more CPU than a whole copy, though only once for partners who have the same copy.
+So without `--base`, `pull` fetches whole pieces while the link would bring them clearly sooner, and for a table of under 8 MiB. With it, `pull` always compares, and with `--no-base` never.

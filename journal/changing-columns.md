@@ -82,3 +82,13 @@ And a step kept its core for some hundreds of microseconds, while [the kernel qu
 So the cause that was plain from the code gained nothing by itself, and giving way gained most. The higher charge halves the rate of a conversion that the pace holds back. Two more runs had 1.6 to 3.5 ms at rest, and show nothing.
 
 For a table that has never changed, applying a put of four rows takes 5.57 µs before and 5.60 µs after, at best of seven runs, with medians of 6.6 and 6.9 and the same allocations. A command is three bytes longer.
+
+## The rules at cluster version 6
+
+A column keeps its place in the stored row for good. A row that ends early has nulls in the later places, and a new row has a null or zeros in the place of a dropped column. A change that adds no column adds one unused place,
+so a node can tell that a row is newer than its catalog. A range takes only writes that were read by its own revision of the table.
+
+After a change, each range's leader *converts* its segments at [the governor's pace](../docs/serving.md#live-traffic-comes-first), by counting their totals again. An instant that is pinned before that has ended is [measured](../docs/serving.md#measured-exports) for its exports.
+Conversion also erases a dropped column's values, once no instant is left from before the range was converted, and then has the range compacted, even if the node restarts in between.
+A node also compacts what its removed or replaced replicas have left of that table's rows, even if the table is then deleted. A version that went to history before the erasure keeps its values until the last instant that sees it has ended.
+About two minutes later each node compacts its replicas' saved states and replaces the files of its Raft log, of which it keeps only what an absent member has yet to be sent.

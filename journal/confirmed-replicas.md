@@ -218,3 +218,19 @@ The third node must take the dial of one end and be able to dial the other. A no
 `whole/tunnels_test.go` has the cases, under load. In one, the meta group is parted too, only an export node reaches both sides, and the cut member needs snapshots. Both passed 12 seeds, and fail without tunnels. That one also fails if only live connections are carried.
 
 **A wrong guess.** The plan took it that the cut voter would be demoted once the others were confirmed. It keeps its vote, since the meta leader still hears it. So each later restart of one of its partners needs a tunnel too, and gets one by the same rule.
+
+## The rules at cluster version 6
+
+Of the two voters that [a larger set](../docs/replication.md#restarted-replicas) shares with a majority, at least one must not be *doubted*. A node's unconfirmed replicas are doubted until the other nodes that are up have said how far they saw its log go, and stay so if one saw it go further.
+So a range with two such disks [waits](two-old-disks.md).
+
+A process keeps the last one's confirmations if that has left word of where its log ends, and enough of the peers' processes that it names still run and [know of nothing later](succession.md).
+After a crash the word is a *marker* in `/dev/shm`, which no reboot outlasts. After an orderly stop it is a *farewell* on the disk, which each of those peers grants only once.
+
+Two voters of three cannot go on if either has restarted without such a word since the third went down. They [wait](../docs/failures.md#ranges-that-wait) for the third, or for an operator.
+To keep that rare, a voter that stays silent is *demoted* to a learner, which gets the log and has no vote, and is promoted again once it has caught up. The remaining pair can restart by themselves, since each has every write.
+If one of a pair is lost, the meta group *expels* that replica for good, and the confirmed survivor serves again once it has a new partner. If it restarts before that, its old partner confirms it, once every storage node has shown that it has forgotten nothing.
+
+In three zones, the one that has a single voter of the meta group also keeps a spare learner. While a zone is lost, two of its members [count together as one confirmed voter](tie-breakers.md), so that it can take the place of another that fails.
+
+Every change of voters is a joint change, and a new replica votes only once no quorum would need it. So a lone voter gives two newcomers their votes at once, and a voter that is down is swapped for its successor.

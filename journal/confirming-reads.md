@@ -48,3 +48,10 @@ A caller that waits now takes any answer, however late, and that test passed 32 
 
 We did not find the peak. At 60,000 reads a second the load's two cores were full, and many of its reads went by plain HTTP.
 The limit of eight questions under way, and the other bounds, were chosen by reasoning and not tuned.
+
+## The rules at cluster version 6
+
+While a range confirms a read, a majority of the meta group's voters is asked too, since the range's own could have been given up while they were frozen. With three storage nodes, one question does both.
+
+Each such answer, like each batch of timestamps, names the last version of the catalog that took a right away. A client is answered only once its node has that version.
+So a read needs the meta leader only for a moment after a node starts, while the range map has yet to show a split or a change of members, or if too few of the meta group's voters answer.

@@ -75,3 +75,7 @@ None of these was built, and the gains are estimates. [A later entry](fewer-pack
 ## Wrong guess
 
 We expected rendering, lookups, TLS and garbage collection to hold a large part. Together they are a tenth.
+
+## Measuring it
+
+`scripts/write-cost ./tidemark` runs the settlement night's live load alone, on 16 cores and for about a minute. It prints the mean latencies at the nodes, and their CPU, packets, syncs and allocations for each write.

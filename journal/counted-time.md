@@ -67,3 +67,8 @@ After a restart in which a voter stays away, the time is given out up to 2 s lat
 ## Later
 
 The two expiries let one wrong clock lengthen a lease, so [each voter now has its own](bugs/lease-one-clock.md).
+
+## The rules at cluster version 6
+
+A clock that has gone back by over a minute does not count. If no majority of the clocks agreed when the lease was granted, each is compared with its own reading from then, and `expires_at` is corrected once most agree.
+Every node also times the leases that it knows of, so one that ran through the outage ends them on time.

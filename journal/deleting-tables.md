@@ -69,3 +69,11 @@ need not be the first copy's. Now only the attempt that made a decision, or its 
 ## When the home is lost
 
 Passing over a lost range made "purged" no proof of an abort. [That bug](bugs/lost-range-tears-other-tables.md) has the fix.
+
+## The rules at cluster version 6
+
+A deleted table's ranges are first closed to new transactions, and then removed. A range that is down delays the removal until it returns, or until its nodes have been replaced, or have been removed and count as dead.
+A table's name is used again only once its deletion is no longer [pending](../docs/http.md#pending-deletions), and every node has heard that it is free, or has stopped serving.
+
+A load's hidden table cannot be pinned, and takes its name in one command of the meta group. The table that it replaces is closed as a deleted one is,
+but keeps its ranges while it is pinned, and for as long as outcomes are kept. Meanwhile a transaction with an idempotency key first asks there for its outcome, and bars any other try from committing there.

@@ -48,3 +48,9 @@ An entry whose own bytes are damaged cannot be copied. A discarded verdict is ke
 **Tests.** `raftlog.TestAnEntryThatIsNotKnownToHaveCommittedLeavesACopy` and its neighbours, those of `rescue`, `whole.TestAWitnessThatRestartsBesideTwoOldDisksKeepsItsLastWrite`, which has 32 seeds, and `whole.TestAWitnessThatIsRebuiltBeforeItReturnsKeepsItsLastWrite`.
 
 **A model-run tester** cut off each of three nodes in turn under 24 writers, went back to 0.5, and dropped a column there. Its values stayed in the files until the nodes were upgraded again, and had left every file of the folders four minutes later. The files took tens of kB, so their size was left without a bound.
+
+## The rules at cluster version 6
+
+A node keeps a copy of every log entry that it discards without knowing it to be committed, whether a new leader replaces it, a replica is removed or sent afresh, or the node is rebuilt.
+
+A file is named for its table, or `catalog`, and for the time at which it was written. Each line is an operation (`put`, `delete`, `add` or `check`), a change of the `catalog`, or some other `command` of a range. An entry that fits no known table is kept `undecoded`, in base64.

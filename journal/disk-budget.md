@@ -97,3 +97,8 @@ A lock of ours cannot keep the picker out. `SSTables` needs no cached sums, but 
 
 The second copy that a compaction holds of its input is not counted, and neither are files that an open scan keeps after a compaction.
 With a budget of a few megabytes, one compaction can take in all of the history. No budget above 24 MB has been filled.
+
+## The rules at cluster version 6
+
+History that does not fit waits in memory until an instant has been freed. If much is waiting, transactions wait too, the large ones first, for up to 5 s, and so do replicas that are catching up.
+Live writes and repair come before the limit, so it can be passed for a while. The output of a running compaction is not counted, and nor is a replica that is still arriving.

@@ -114,3 +114,7 @@ A slow node claimed to have live traffic so as to go on measuring itself, and so
 Six nodes on two cores, with `--clients 3 --rows 50000 --reads 2700 --writes 1300 --hot 1300`, the same stall and data on a tmpfs, are about four fifths busy. Of two runs, one failed no transaction, and the other 15,840 of 47,587.
 In that one, every hot transaction that began during the stall committed within 7.1 s. Those that failed began afterwards, and 13,842 reads were refused as unavailable. So it was a second collapse, and not the backlog's own deadlines.
 We did not keep its logs. In the good run a node was marked as slow 5 s after the stall, and moving leaders at that moment is our first suspect. No fix was tried, and no test fails reliably.
+
+## The rules at cluster version 6
+
+A transaction that is sent to the same node again keeps its age, so a client that keeps asking is served in the end. It is also as old as its `Tidemark-Sent`, which the Go client does not renew during a stall. While transactions come over 2 s late, a node refuses only those that do not fit or have waited for 2 s.

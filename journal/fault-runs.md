@@ -294,3 +294,28 @@ In [two other runs](fault-runs.md#power-cuts-and-partitions-with-export-nodes), 
 ## Retirements, markers and old disks
 
 A model-run tester that had written none of the code recorded what clients sent and got back, while ranges were retired and nodes were put back to old images.
+
+## A reboot, a rebuild and a resizing
+
+Each row below is a benchmark in `internal/rigs/e2e`, with all nodes on one machine of 32 cores and one disk.
+
+| Benchmark | Result | Live traffic meanwhile |
+|---|---|---|
+| `Reboot`: one node of three is away for ten minutes, at 11.7 MB/s; one run | It was sent 1.10 times the 7 GB that it missed and no whole range, in 39 s. | Write p99 rose from 18 to 246 ms while it caught up. |
+| `Rebuild`, with `-rebuild-rows 3000000`: one node of 24 dies with 640 MB; three runs | It was rebuilt at 305 to 383 MB/s, from 10 or more nodes onto 15 or more. | Read p99 rose from about 2 ms to between 3.2 and 4.6. |
+| `Resize`: a ninth node is added, and drained; one run | That moved 0.97 and 1.00 times the least possible. | There was none. |
+
+## The suite's load and faults
+
+**The load.** Plain HTTP clients, the Go client and `pull` write, read, scan, export and resume, on tables whose ranges keep splitting and moving. Some give up, are cancelled or are killed, and then retry.
+Meanwhile one table keeps being deleted and created, one grows, one is purged so that its ranges are retired, one has its columns changed, and admins send their earlier changes again. `--crowd` adds enough writers to overload the nodes, and `--wide` makes rows wide.
+
+**Faults of storage nodes** strike the meta leader, the leader of the hottest range, or a node that serves a download. The next fault comes once no range is under-replicated, so the suite never loses two stores at once.
+Clients can reach both sides of a partition. For faults of clocks, the suite builds its nodes with an overlay of `time.Now`, so the released binary has no hook.
+
+**Faults of export nodes** last until the cluster has committed, pinned and served a download without those nodes. An export is deleted meanwhile, and they must not serve it when they return.
+
+An interrupt ends the faults, and the run is still settled and checked. A transaction that is never settled fails the run, and answers that may show it are counted as *not judged*.
+
+**The check.** Every call and answer is written to `record.jsonl`. A transaction whose outcome is unknown is retried until it is settled. The check imports nothing of the product. It replays the commits in order,
+renders its own files, and compares them with what the clients got. `history.TestEachLieIsCaught` shows that each kind of breach fails it.

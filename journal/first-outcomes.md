@@ -43,3 +43,8 @@ For any other the node also looks under the other version's id, so a repeat find
 A node that would refuse a request with an id first sends a claim that has the ids and no table. Every release answers that with the earlier exports or with a refusal, so it needed no new message.
 
 A refusal is not recorded. Released clients wait for a snapshot by repeating one id until the 404 ends, and a partner must not be able to fill the meta group with requests that are refused.
+
+## The rules at cluster version 6
+
+A transaction's receipt is under the first operation's key, or else the lowest key that the transaction writes there. An attempt holds its receipts from its prepare until it is decided. A failed condition is recorded in every table before it is answered.
+A transaction that its node must refuse, as for a missing column or table, first prepares at its receipts in the tables that are left, and so finds any earlier outcome.

@@ -138,3 +138,17 @@ The gain of a deletion was the size of the files in its span, so the rows that w
 
 Both are mended, and each has a test. A deletion's gain is now at most what its span held when it began to wait. A stretch is compacted in parts of about 128 MB, cut at the starts of files.
 After a restart the first bound is not known, so an old wide deletion that is still in the files can cost one needless rewrite, but never more room than a part's.
+
+## The rules at cluster version 6
+
+If a range splits and one half then leaves a node, that half's earlier runs stay there until the other half's are released.
+
+Rows that are appended after an instant cost its scans nothing. Rows that are inserted evenly among its own have to be read, so they make those scans longer.
+
+A release is an entry in each range's log, so a node that was down applies it when it returns. The store then gives the disk back in two steps, as it does for a deleted table or a removed replica.
+It begins within 2 s if 32 MB are released, and otherwise within 30 s, and goes on after a restart.
+
+1. It unlinks the files that are wholly released, without reading them. Under traffic it spreads the unlinking of runs over up to 10 s. Versions that are seen by the same instants have files of their own, so this frees nearly all of a large release, in whatever order instants end.
+2. It compacts a stretch of what is left in the database once a quarter of that is released. So released versions can keep up to a quarter of the history there, until the last instant ends.
+
+Deleted rows give their disk back in the same way, wherever a replica deletes a quarter of the rows in a stretch within about 5 s. Any others wait for ordinary compactions.

@@ -35,3 +35,7 @@ were weighed, and none was built:
 
 A connection that sends nothing at all spends its first 10 s in the transport, which waits to see whether
 it is a peer's, and is not counted there. The systemd unit's million descriptors are the only margin for that.
+
+## The rules at cluster version 6
+
+A user's quota counts as a full disk, but a node sees it only once it is reached, so levels 1 to 4 do not act. For that case a storage node holds up to 256 MiB in files without names, which `du` does not show. It gives them up at the quota, and refuses writes until it has them back.

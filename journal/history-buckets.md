@@ -146,3 +146,11 @@ A store that kept every version since the instant would hold 1.08 times the tabl
 of the table, so **a table of under about 30 ranges can miss the target**. A lower `--split-bytes` gives such a table more ranges.
 
 The [measured](#figures-against-their-targets) peak was 0.23 with 32 ranges, and 0.27 with 12. The method is `pull --limit-rate` beside `bench --partners 0 --skew 0 --ranges 1`, on three nodes.
+
+## The figures in brief
+
+These come from a 32-core AMD EPYC KVM guest that other jobs shared, with all data in memory, so the times are rough. [An earlier section](#figures-against-their-targets) has the commands and more runs.
+
+- A whole version of a wide row takes about as much disk in history as in the table. A narrow one takes up to a quarter more, since it is compressed by itself.
+- An idle store with 5.3 GB of history from two instants frees a third of it in 2.5 s when one ends, and the rest in 3.5 s when the other does. What grows with the bytes is the kernel's unlinking, at 0.1 to 0.3 s for each GB.
+- Holding 40 instants costs reads little. In transactions of 500 rows, it raises the CPU for a write 1.3 times for 256-byte rows, and 1.6 times for 1,667-byte rows.

@@ -112,3 +112,8 @@ That resembles the known issue starved-suite, and the parent was not run for com
 - **That the runs must be a sorted store of their own.** Keys are a few hundredths of wide history's bytes, and nearly all of its difficulty.
 - **That narrow rows are not worth a pointer.** The first threshold was 256 bytes, which left a pin on rows of 128 bytes at 87%, and without the leeway. At 64 it is 29%, for up to a quarter more disk.
 - **That the test of a pin's cost showed a third more compaction with runs.** It read 69 MiB without history and 93 with it. A control without any history read 93, 93, 69 and 93, since the table is rewritten three or four times in each part. Each part now ends with a compaction, and both read 93.
+
+## The rules at cluster version 6
+
+A record of history of 64 bytes or more is written once, to an append-only file of *runs*, and never compacted. The database has only its key and a pointer with a checksum.
+Each file has one replica's part of one bucket, so a release frees whole files. The database itself keeps shorter records, those of a bucket that takes under 8 KiB at a save, those that came in a Raft snapshot, and all from before cluster version 6.

@@ -58,3 +58,10 @@ at 7,000 writes a second on one key, on [64 machines](scale.md#on-64-machines). 
 and so did copies whose clients had timed out. Commits fell from 750 to about 60 a second, with no error to show it.
 Longer pauses would have left the key idle under its claim. So each node now queues its losers by key and only the
 oldest tries, and a copy stops when its client hangs up. The same load then ran at 870 a second.
+
+## The rules at cluster version 6
+
+A committed write does not wait to hear from the other holders. Its range asks the meta leader, which knows of each that it has committed, or that it can only commit later.
+So neither a slow coordinator nor another range that is down holds up a hot key.
+
+Each node queues the transactions that must try again, by key, and one that a client retries keeps its place. A coordinator's time limits grow with the time that its Raft rounds take, so that a slow cluster does not make more work for itself.

@@ -114,3 +114,26 @@ By our reading, its replicas had been rebuilt elsewhere, so the first node did n
 
 Such a node now follows, if it has a new address and has heard no mover's log go further than the move took it. Its log is then from before the move, and so has no entry that the original wrote since.
 Following without its log was the first idea. But its marks make it a witness, and a rule that empties a storage node's folder would turn a wrong `--join` into a lost replica. It also follows [several moves](bugs/node-waits-after-moves.md).
+
+## The rules at cluster version 6
+
+A member is a store whose id and token are in the catalog. Each process is one *run* of its node, and members hear only the latest run that they know of. Every connection carries the runs that its sender knows ahead of any later frame,
+so a quorum that has confirmed a new run no longer hears the old one. A clone of a folder and its original therefore never both count.
+
+No quorum corrects a lone voter, or an export node whose cluster was rolled back. So each node numbers its log writes, and jumps ahead at every start. If a peer remembers a number that the node jumped over, the node's disk has been rolled back.
+
+A vouch may pass over writes too. So before it takes effect, the node tells its peers which numbers it jumped over, and which members it has not heard. They admit none of those until it has found that it remembers no such number.
+One that does is [left behind with its data](bugs/witness-overwrites.md).
+Two voters of a range that restart together do the same. A member that remembers numbers which both jumped over [stops the cluster](late-witnesses.md) until an operator vouches.
+
+A node with a damaged disk asks the meta leader to give it up, and [rejoins empty](../docs/nodes.md#replacing-a-node) once its ranges can spare it.
+It believes that it was given up only if the leader has its token, since a cluster that merely does not know it may have been rolled back.
+Before its store is set aside, and again before that is deleted, it [compares the numbers that it can still read](bugs/witness-unheard.md) with every storage node.
+
+## Small files in a node's folder
+
+| Path | Holds |
+|---|---|
+| `data/origin` | Its own inode and time of birth, which show whether the files have been copied. |
+| `data/bad-block`, `data/condemned`, `data/removed` | Marks that a part of the store cannot be read, that none of the data may be used again, and that the node was removed while its disk was full. |
+| `data/lease-timers`, `data/logged-endings`, `data/scrubbed` | What is left of each lease, which exports' ends have been logged, and how far the scrubber has come. |

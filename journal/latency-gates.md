@@ -71,3 +71,15 @@ In a profile, zstd and its checksums took about a third, and the bench's own spl
 
 HdrHistogram replaced our own, which had buckets of the same width. A failure is recorded as a latency above any real one. Each second of each stream takes about 25 KB,
 so a 30-minute night adds 90 MB to a load worker.
+
+## Evidence of drift
+
+- The second baseline is slower by more than the `lingering` limit, and there is evidence that the machines drifted. Without such evidence the exports are blamed, and the night fails even if it is void for another reason.
+  The evidence may be that the night had no exports, that `--control-drift` gives a control night's `read p99, lingering` ratio of over 1.3,
+  or that a storage node's or a load worker's machine had 2 points more of its CPU time stolen in the second baseline.
+
+## Headline figures
+
+For a headline figure, declare five nights beforehand, on seeds not used for tuning, and report them all, void ones too. Four must pass,
+and none may exceed 2 times over any 30 s. Run control nights (`--control`) between them: they show what the machines and the cluster do
+with no exports.

@@ -97,3 +97,8 @@ up every node of its `dev` cluster for dead.
 
 A hypervisor that freezes a guest together with all of its clocks defeats any lease, since nothing in the guest shows that time has passed. The wall clock
 is no help, because it is corrected only some time after the guest has resumed. [Operations](../docs/failures.md#suspended-machines) says what can then go wrong.
+
+## The rules at cluster version 6
+
+An export's idle time starts again while a node that the partner may be asking cannot serve.
+If the export has used that node, this lasts until it returns or is removed. Any other node counts from 2 s after it fails, until `--dead-after`. However often nodes fail, an export ends once they have served for twice its idle limit without a request for it.

@@ -67,3 +67,17 @@ Allocation is 7.5% of a node, and its largest source outside Pebble is 0.4%. Map
 
 Messages that a commit index alone would cause were already withheld, and outcomes that are not there already cost no lookup: 0.1% of this profile.
 We did not try to keep leaders off slow machines, because one host cannot show whether that works.
+
+## Releases 0.3 and 0.4
+
+These are transactions of 1 to 8 rows on three synced replicas, and point reads, with no exports. They are the baselines of [the nights on 16 machines](nights-on-machines.md#the-final-nights).
+
+| 12 machines, Zipf 0.99 | Reads: median and p99, ms | Writes | Storage nodes' cores, of 48 |
+|---|---|---|--:|
+| Target | 5, 15 | 20 | |
+| Release 0.4, over the five nights | **9.5 to 17, 81 to 142** | **56 to 111**, 157 to 444 | 18.4 to 19.5 |
+| Release 0.3, on the same machines | **35, 401** | **183**, 7,504 | 18.1 |
+| An earlier build of release 0.4, on quieter machines | 4.6, **18** | **35**, 72 | 17.7 |
+
+The twelve machines are up to 75% busy, tunnels included. The limits are packets and syncs, which alone cost 7 to 11 cores.
+On one machine, the median read takes 0.6 ms, and the median write 6 ms. [Scale](../docs/scale.md#from-4-nodes-to-64) has higher rates, and [overload](../docs/overload.md) says what happens beyond them.

@@ -47,3 +47,12 @@ fraction. After that, 40,000 seeds passed; the test runs 2,000.
 ## Cost
 
 `load --create --dry-run` of 2 million CSV rows with six columns, on four cores of a shared host, took 5.4 and 5.5 s, against 6.9 and 7.5 s at 1dd3f3f.
+
+## The rules at cluster version 6
+
+To read a value such as `01/02/2027` or `1,234`, `load` looks at the column's other values in the file's first MiB, and then at the other columns. Those alone never turn a decimal `1.085` into 1085.
+If nothing settles it, the load stops, except that `1.234` has a decimal point unless its column is an `int64` or the file has semicolons. It also stops at a later value that contradicts its choice.
+
+With `--create`, versions and part numbers such as `15.1.2507` and `1001/2/3` stay text: apart from `2027-01-31`, three bare numbers make a date only with a year from 1899 to 2100, 0001 or 9999. `15.1.2027` also needs `--date-order`, and so does `15.01.2027` with `--verbatim`.
+
+If the table exists, `--create` uses it as it is, but stops at a value such as `007`, or such an empty field, in a column of numbers. It still checks that keys are unique. Above 7 million unsorted rows, that takes another pass and 24 bytes a row in `TMPDIR`, and a pipe stops there.

@@ -40,3 +40,20 @@ The peer to beat is PostgreSQL at its best setting, not its default.
 We expected PostgreSQL to need an elaborate setup to protect its reads. Four exports at nice 19 were enough,
 and that is a high bar: one core of Pebble scan plus zstd does no better. A scan for each partner can only tie,
 so the design has to share work between partners.
+
+## How the bench counts
+
+- **Percentiles** come from an HdrHistogram for each second, to within 1%. All workers' histograms are added up first.
+- **The bench keeps its own noise out.** It collects garbage rarely, and on one machine it runs the partners in a second process at the lowest priority. It warns if they use over 70% of their cores.
+- **Server CPU per copy** is what the nodes used in the night, less the baseline's rate for as long, divided by the copies. It is too low if the live load cost less than in the baseline, as when a node is down.
+- **Wire bytes** are counted at each partner's sockets, with headers and with what was lost in drops. Bytes held and cleanup time come from the cluster, whose figures can be 5 s old.
+- **Files** outside the stores and logs must return to within 1 MiB a node of their earlier size. Standing copies count with the stores. The stores may keep what the table's own churn can explain: their variation in the baseline, 64 MiB a node, and every row written since.
+
+A row is a function of the seed, its id, its revision and its balance. The bench renders rows with its own code, and records only each acknowledged operation and its timestamp.
+A partner hashes its lines in a way that depends on their order, and the replay computes the same hash for every instant. A wait for Parquet ends with the last part's SHA-256, and those rows are checked after the night.
+
+"Acknowledged before" is judged within each worker, because no check compares two machines' clocks. A read that finds no row is checked only against the row's last delete. Worker 0 needs about 80 bytes
+of memory for each row write and each read of the run.
+
+Worker 0 listens at `--coordinator` and prints the report. All workers share the loading. Then the first half send the live load, and the others run the partners. A worker joins by proving that it has
+the same flags and API key. After that only barriers and records pass between them, unencrypted.

@@ -109,3 +109,12 @@ And each creation of an export, and each look at one, surveyed every range to fi
 `meta.Recipe` gains a field, which goes into its id. `supply.Recipe` says which table the rows make and which sections they come from, and `derive` yields a section's rows in key order.
 Net changes would yield them from two instants, and changed columns by converting stored rows. Measuring, failover, pieces, resuming and release then need no change.
 A compressed file or Parquet parts have a length that is not a sum over rows, so they need [a second step](parts.md).
+
+## The rules at cluster version 6
+
+One export node leads the measuring, or a storage node if there is none. Every node would get the same result, so another can simply take over.
+The home of each of the table's sections scans it, checks it against the write path's totals, and caches it sorted by the columns that the recipe tests. It sorts its next sections unasked. Each slice then reads only its own stretch of those rows.
+A slice's piece is rendered from rows that those homes send, or beside them if one section has all, and is checked against the measurement. Such a piece is never patched.
+
+For [changes](../docs/changes.md), the sorted rows are the versions that only one of the two instants sees. The history has the old ones, and their keys lead to the new, so most pieces need no scan.
+They are checked against the totals of both instants, or around a change of columns, only against their counts of rows.

@@ -107,3 +107,7 @@ So [was the queue for a slow peer](bugs/slow-peers-pass-memory-limit.md).
 | 2,000 downloads that stall, with rows of 900 KB | 415 and 445 | |
 
 The nodes shared four cores of an AMD EPYC guest. The method is under Results, above. At 512 MiB, all rows but the fault suite's and that of every node's flood were measured with a margin of 64 MiB for the collector.
+
+## The rules at cluster version 6
+
+A split is refused if it would give the storage nodes more than 100,000 replicas each, or 12,500 at 512 MiB. Beyond eight instants, a new one gets 429 if a storage node's replicas would then take half of its limit, at 15 KB each and 400 bytes more for each of their instants. Both rules take every node to have the same limit. A node that passes its limit logs a warning, and goes on serving.

@@ -42,3 +42,9 @@ Reading the machine for this found three ways in which one row's command bears o
 
 A sound node pays nothing. A mending opens a view on every member that is up, and looks up each record that the traced entries name. A damaged leader makes three more lookups for each transaction.
 The trace must know every way in which a command depends on a record, so a new kind of command needs a case there.
+
+## The rules at cluster version 6
+
+A node that has only a bad block goes on voting. A replica that needs that block stalls, and takes the records of the member that has come furthest. If that has bad blocks too, the rest come from the other members and the log between them.
+A row beneath a bad block is taken only if its segment's totals and its sum of versions prove it current. A table that was made before cluster version 5 has no such sums, and after a change of columns a segment proves nothing until it is converted.
+The store keeps each saved state twice, in different files. A replica that has lost both takes a peer's, or replays its log from the state that its range began with. The meta group keeps a fingerprint of each record, and so can [rebuild itself from all members' versions](restoring-the-meta-group.md).

@@ -56,3 +56,11 @@ So the agreement shows that delay and stops are enough to cause these figures. I
 - The cost of a packet on a virtual network, separate disks, and slow syncs.
 - TCP's view of the path. A relay acknowledges bytes at once, so a node that is cut off looks hung, not unreachable. A node that is dead accepts a connection and closes it.
 - With 16 nodes, two cores are barely enough for the bench. The delay's p99 rose from 1 ms to between 3.7 and 8.5, which is why the report shows it.
+
+## Using it
+
+On loopback a round trip is nearly free, and no node is ever stopped. The flags below make `--dev` behave more like virtual machines on busy hosts, on Linux.
+They act on the nodes from outside, so they treat every build alike.
+
+    tidemark bench --dev 4 --node-procs 4 --round-trip 2.4ms --steal all=20ms/120ms --replicas 940 \
+        --rows 500000 --reads 10000 --writes 12000 --control 1m

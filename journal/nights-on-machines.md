@@ -217,3 +217,20 @@ A copy costs the nodes 0.6 to 0.9 s of CPU, and takes 119 MB on the wire. [The j
 With `2d55d9d` on one machine, the median read takes 0.6 ms, and the median write 6 ms.
 The median write takes 38 to 50 ms on 16 machines, and 50 to 61 on 12. The machines are up to 75% busy, tunnels included. The limits are packets and syncs, which [alone cost 7 to 11 cores](live-floor.md).
 Loading the 50 million rows takes 62 to 102 s. [Scale](../docs/scale.md#from-4-nodes-to-64) has higher rates, and [operations](../docs/overload.md) says what happens beyond them.
+
+## The production night in brief
+
+Release 0.4 ran on 64 storage and 16 export nodes, with 18 machines for the load and 40 for the partners, who each took 51 GB. This is one run.
+
+    tidemark bench --rows 200000000 --writes 150000 --reads 128000 --warmup 30s \
+        --worker I/58 --load-workers 18 --coordinator HOST:7300
+
+| | Target | Release 0.4 | Release 0.3, on other machines |
+|---|--:|--:|--:|
+| Transactions committed | 99.9% | All 6.5 million | **47%** |
+| Longest wait | 50 s | **66.8 s** | **101 s** |
+| Reads without exports: median and p99 | 5 and 15 ms | **10 and 69 ms** | **4.7 and 7.6 s** |
+| Loading the table | | 16 s | 74 s |
+
+Every copy and read was right, and the night's read p99 was 0.89 times the baseline's. The median write took 82 ms. The night is **void**, because its baselines were slow and uneven.
+[An earlier section](#the-production-night) has the earlier builds' runs, of which the quickest took 51.7 s.

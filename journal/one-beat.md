@@ -109,3 +109,9 @@ The next things to try are sending the catalog's changes and not all of it, and 
 ## Not tried
 
 No run was on separate machines. A guest that is slow to wake even its idle cores would take that for a wait, and so would have a pace when it is busy. Its links are then usually spaced by 3 ms already.
+
+## The rules at cluster version 6
+
+The pace is zero while the mean wait for a core is under 0.25 ms, or the node sends under 3,000 messages a second. It rises with the wait, to at most 5 ms, and ends within seconds once the cores are free.
+
+A write waits for about twelve beats, and a read for half of one, which is less than they would queue otherwise. `tidemark_pace_microseconds` shows the pace. If it stays above 3,000, add cores or storage nodes.

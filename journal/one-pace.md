@@ -114,3 +114,25 @@ The second line also has a cheaper encoder, which the paces do not depend on. Th
 ## What is left
 
 Rendering now [gives way inside its slices](one-machine.md#what-does-the-harm-on-four-cores), but a few steps of each piece still take up to 0.8 ms. On a storage node, a read can wait behind one.
+
+## Scarce links and disks in release 0.2
+
+Forty partners asked four storage nodes at once, on virtual machines of 4 cores, with no export nodes. Each line is one run.
+
+| Limit on each node | Longest wait | Reads | Writes | Verdict |
+|---|--:|---|---|---|
+| A link of 200 Mbit/s; 1.2 million rows, 4,000 reads and 2,000 row writes a second | 47 s | 1.43, **1.52, 1.66** | 1.63, 1.76, 1.91 | Void |
+| A disk of 30 MiB/s and 1.4 GB of memory; a million wide rows and 20 partners, with an earlier build | 109 s | 1.13, 1.23, 1.20 | 1.26, 1.35, 1.44 | Passed |
+
+Each limit is found by meeting it, and live requests feel that. [An earlier section](#slow-links-and-disks) has the nights that failed on the way.
+
+## The rules at cluster version 6
+
+- **The CPU limit** is a share of the time for which the machine's cores would otherwise be idle: at most a fifth, or three quarters on a machine that is nearly idle. It never falls below 0.05 of a core, which is 25 MB/s of sending.
+- **The I/O limit** watches round trips to peers, syncs of the log, and point reads. It starts at 10 MB/s, grows while work is using it, and falls, to as little as 1.5 MB/s, when one of those signals rises.
+
+A node that listens on loopback has its partners on its own machine. If it shares cores with live traffic, it sends them 10 MB/s for each core that is usually idle, or 25 MB/s if that is more. Decoding that takes about a fifth of those cores.
+
+A live request waits behind at most one background write of 128 KiB to the network, or of 64 KiB to the disk. A node with no peers has no round trips to measure, so it cannot tell when its link is full.
+
+A voter that scans in place of lost observers may go as fast as a repair, since every partner waits for those rows. That [takes up to a quarter of a core](settlement-night.md#what-the-full-night-waits-for) beyond the pace, and falls to a tenth of that while the node keeps refusing writes.

@@ -209,3 +209,12 @@ Each load lasted 10 s, and a commit counted only if it was answered within 5 s. 
 | 4,000 | 1,500 to 2,800 | 1,300 to 1,500 | 0.07 s | 2.3 s |
 | 6,000 | 1,600 to 2,200 | 500 to 1,100 | 0.1 s | 2.5 s |
 | 20,000 | 1,500 to 1,900 | 400 | 0.4 s | 3.4 s |
+
+## The rules at cluster version 6
+
+A node bounds [its transactions](../docs/overload.md#too-many-writes), and the bytes of the stored rows that they replace. An attempt that needs more gives up its locks, and waits for room.
+A transaction of 3 MiB or more first reserves room on every live node that will hold its rows, in the order of their ids.
+
+A node limits its transactions under way at each leader, by the time that the leader's Raft rounds take.
+Further transactions wait in a queue, and the oldest goes first. So a burst, a short stall, a failover or a slow host only delays transactions, unless it fills that queue.
+A range that is hot or stuck has a limit of its own, so it delays no other. A transaction that waits for a silent range gives up its places at the leaders that go on answering.

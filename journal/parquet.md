@@ -55,3 +55,8 @@ pyarrow and DuckDB 1.5.1 read the same values and schema from the new files as f
 pyarrow also agreed with every row group's bounds and counts of nulls, and with the pages' CRCs. Release 0.1's `verify` accepts the new files.
 
 Two things were given up. The file has no index of pages, so readers pass over whole row groups only. And an unfinished Parquet download of release 0.1 starts again, because its part holds text.
+
+## The rules at cluster version 6
+
+For a single `.parquet` file, `pull` converts the verified NDJSON as it arrives, on up to six cores and in about 600 MB of memory, or more for a table of over 1 TB.
+A row group holds about 32 MiB of NDJSON, with zstd pages and statistics. An interrupted run continues after its last whole row group.

@@ -83,3 +83,8 @@ Sending cached parts cost 0.12 s for each GB of NDJSON and each of 16 readers. W
 
 - A long slice is measured and then encoded. Cutting its parts during the first pass would save about 2 s a GB, but their ends are not known until the sections before have answered.
 - With a cache of under 256 MiB, lost parts are not made ahead of their reader, who then gets about 50 MB/s.
+
+## The rules at cluster version 6
+
+A part is made from stored rows that match their totals, and is cached at its home. Any node can make a lost one again, and sends it only if the hash is the same.
+An encoder's name has a version, which golden files tie to its bytes.

@@ -100,3 +100,10 @@ Whole new rows gain nothing, and lose nothing that we could measure. We ran no n
 - `e2e.TestWideRowsOutlastARollingUpgradeThatIsFirstTakenBack` goes from 0.5, back to it, and forward again, under load and with instants held.
 
 The fault suite's rows are mostly too narrow for patches. So we once built the whole nodes' stories with every write forced to be one, and ran the mixed model, the random lives, the storms of changing columns, the erasures and the bad blocks. Only the story above failed.
+
+## The rules at cluster version 6
+
+A row is written whole if it has under about 190 bytes, if about half of it has changed, or after 16 patches between two flushes.
+
+A patch names the version that it changes, and has a checksum of the result. A row whose patch does not fit is never served, and is treated as one in [a bad block](../docs/failures.md).
+A row can be read only if its whole version and all of its later patches can.

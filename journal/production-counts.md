@@ -66,3 +66,16 @@ an old log would count differently, and a node could take a stale catalog for th
 A client that confirms once a second, as release 0.1's `pull` does, still costs the meta group's members 4 to 9% of a core for 40 exports.
 The leader could gather confirmations into fewer rounds, but that would slow a client that waits for each.
 The meta group's own cost for 20,000 sections a pin is not in this benchmark, which has 940.
+
+## Release 0.2
+
+Each of three nodes has 940 replicas of 80 pieces, and 40 instants with 820 buckets in every range, under 2,000 reads and 2,000 writes a second.
+This is one run, on 8 CPUs of an AMD EPYC KVM guest that other jobs shared, with the folders in memory.
+
+| | Target | Measured |
+|---|--:|--:|
+| Pin the table | 5 s | 2.5 s |
+| Read and write p99 over 5 s: calm; with a pin; with a release | 1.5 and 2 times | 4.4 and 10.5 ms; 2.8 and 9.1; 4.4 and 12.0 |
+| State that replicas save, against production's 11.7 MB/s of live writes | 10% | 0.75 MB/s, or 6% |
+| Progress of 40 six-hour pulls, on nodes that are all in the meta group | 1% of a core | 0.8% |
+| The same, if each confirms once a second | 1% of a core | **5.7%** |

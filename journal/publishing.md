@@ -24,3 +24,9 @@ The first version dropped a plan if any of its files had gone, which brought jus
 ## Cost
 
 Each pull syncs one more small file, and its folder twice more.
+
+## The rules at cluster version 6
+
+A file that you may write but not replace, such as a mount point, is overwritten once the download has been verified and the disk has room.
+If a crash interrupts that, the file begins with the words `tidemark pull failed`, and the whole copy stays in `FILE.part` until the next run has put it in place.
+If you may not write the folder, the working files are in `~/.cache/tidemark`, and if you may not read the file, only its length is checked afterwards.

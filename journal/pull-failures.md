@@ -67,3 +67,8 @@ Megabytes through a proxy for a copy of 52 MB, one run each:
 
 On the slow link, a clean copy takes 3.5 s, and 4.5 s if each connection is cut. If all are cut together it takes 17 s, before and after,
 because each of the 68 cuts costs two round trips in which nothing flows.
+
+## The rules at cluster version 6
+
+With `-o -`, output that fails ends with the words `tidemark pull failed`, in a form that `psql`, DuckDB, `jq`, `zstd`, `tidemark load` and the CSV readers of Python and Go all refuse. Those bytes pass along a pipeline, also through `grep -v`, `iconv` and `sort`, but not through a filter that picks only the rows that it knows.
+A second process adds them if `pull` is killed. Without that process, empty output, or a CSV of one column or of rows over 4 KB, can pass for a whole table. So with `-o -`, check the exit code (`set -o pipefail`).

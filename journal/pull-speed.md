@@ -121,3 +121,7 @@ Parquet's values are printed directly, where they used to be printed, parsed and
 | By SHA-256: before, after | 0.55, 0.44 | 1.66, 0.47 | 4.68, 0.75 |
 
 A file of one long frame, as a stream or `zstd` makes, still has one core to decode it.
+
+## The rules at cluster version 6
+
+In a `.zst` file, a skippable frame gives the table's name and the text's length, by which `load` and `verify` refuse a file that was cut. On a fast link `pull` keeps the nodes' own frames, so two copies of the same text may differ as files.

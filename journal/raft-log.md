@@ -36,3 +36,8 @@ copy the same entries round and round.
 **One segment goes at a time,** behind the store's own flushes. Cutting half of the log at once [stalled writes](background-work.md).
 
 **Entries stay on disk.** Memory keeps 24 bytes for each, without pointers. Replay reads 600 MB/s from the page cache.
+
+## The rules at cluster version 6
+
+Every write needs the row that it replaces, so the leader passes what it read from its store to its followers. Idle ranges sleep, and send no Raft messages.
+An election times out after 0.7 to 1.4 s, but that clock stands still while a member is saving its vote. It runs up to four times slower after terms that have committed nothing.

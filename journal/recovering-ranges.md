@@ -66,3 +66,17 @@ The stories in `rigs/whole` lose two members in turn under the fault suite's cli
 - A node restarts when it meets a bad block, and that is mostly while it sends snapshots for a lost peer's successor. It came back [unconfirmed](confirmed-replicas.md), so its ranges waited for an operator.
   It now hands its confirmations to the next process in memory, where no image can bring them back. They count only with the same store and all of its log, and if no peer that answers knows a later run. If none answers, the old process must have been in touch with the meta leader.
   A clone that has taken over, unknown to all of those, would defeat that.
+
+## The rules at cluster version 6
+
+[`ranges recover`](../docs/failures.md#recovering-a-range) never revives a lost range. It puts a new one in its place, whose generation is in a later *era*, in three steps that the meta leader repeats until they succeed:
+
+1. The catalog records the new range. Every node that hears of it stops the old replicas, and keeps their data. Each request carries its range's era, so an old replica that has not heard answers no node that has.
+2. One node reads the old replicas, each with its log applied in memory. It measures the totals afresh, keeps the locks, decisions and outcomes, and installs the only new replica in one atomic step.
+3. Once every node that serves has heard of the first step, the old replicas are deleted. A node that was absent writes its rows out first. The range then gets its other replicas as any does.
+
+- A row that a bad block may have replaced is left out, and its older version is kept in `rescued/*.older.ndjson` on the node that rebuilds the range, which logs that.
+- A replica's log is applied past any bad block. If a transaction within one range depended on a row in that block, or might have been refused for that row's size, and no replica knows how it went, its rows are left out and listed too, as are those that depend on them. That file then has up to eight versions that each may have. The writes that were under way at a source are also [kept in a `.pending` file](../docs/failures.md#writes-that-the-cluster-went-on-without) there.
+- A replica that has lost its saved state cannot apply its log. If it has come furthest, its stored rows are taken, but those that its log may have changed are left out, and that file has their logged versions.
+
+The list of torn transactions has 10,000 at most, and reaches back about two million commits of the cluster. If that is not enough, the command gives a timestamp after which any may be torn.

@@ -92,3 +92,15 @@ Ranges, memory and disk are level from the 25th minute on, when the first idempo
 - A lone empty range between two that have rows stays, and so does one at each end of a table.
 - An idempotency record keeps its range for 12 to 24 minutes, so a queue that the Go client fills keeps that much of its past. A successor could inherit the records, but they would pass through the catalog.
 - Ranges that were split off on purpose and never used still cost an export a millisecond each.
+
+## The rules at cluster version 6
+
+The meta leader replaces a run of neighbours that have [held nothing](../docs/purging.md#empty-ranges-are-retired) for 10 s by one new range, their *successor*. No step is ever undone, and any leader goes on from what the map shows.
+
+1. Each range logs a *freeze*, which it refuses if it has a row, a lock, an outcome, history or an unfinished pin. A frozen range serves only its pinned instants, and never splits or changes its members.
+2. The meta group enters the successor in the map, with a higher generation and the next *founding* number. It inherits the pins and the highest timestamps, and stays in the catalog until it has begun.
+3. Each node deletes the replicas that the map shows to be retired, even those of an old disk, and makes the successor's.
+
+A replica's keys thus only ever shrink, and a node [trusts its disk](../docs/replication.md#restarted-replicas) for each founding apart.
+
+A range that was split off on request is spared until it has had a row, unless that was before version 6, and from a range that had had deletions.

@@ -55,3 +55,11 @@ A node uses one secret, and may accept a second. That covers peers, download URL
 A stopping node already gives its leaderships away, by answering heartbeats as if it lagged. We meant to use that for a cordon. But a leader throttles writes when its majority includes a lagging voter, and `status` would have shown a lag that was not there.
 So the planner hands the ranges over, which also spreads them by load. It is told only that a node *yields*, and `Leader.yield` is the one place that knows why.
 A cordoned node that is down still loses its votes after 15 s, since otherwise a second node could not restart meanwhile.
+
+## The rules at cluster version 6
+
+1. `upgrade finish` commits the new version to the meta group's log, once every member has said that its release knows it.
+2. A node that hears of the version writes it to its folder, and only then runs at it. A release refuses a folder whose version it does not know.
+3. Every connection carries its sender's version ahead of anything that is sent at that version. The receiver takes the version, or hangs up, before it reads on.
+
+So no release is sent anything that it needs to understand and does not, or finds such a thing in a folder that it would open.

@@ -52,3 +52,5 @@ Smaller blocks saved a tenth of the lookups and a third of the garbage, for 8% m
 ## Wrong guess
 
 The first preloader also ran on a store that had begun empty, where every row had passed through the cache. One chance miss then set off a scan of the whole table, for nothing.
+
+After a restart a node fills this cache from its files, which takes about four minutes for 9 million rows beside live traffic. It does so after a load too, at once.

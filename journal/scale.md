@@ -165,3 +165,20 @@ The times follow the machine's load, and show no gain. The leader still spends 0
 These slices had no grant, and so no standing copy. `BenchmarkScale` now sizes a slice too.
 
 When the cluster of 27,384 ranges was stopped and started again, under a load average of 140, it elected a meta leader, but its first node did not serve within a minute. We did not find out whether anything but the load was the cause.
+
+## Bounds on the meta leader's load
+
+| Work | Bound |
+|---|---|
+| Heartbeats | 400 a second from all nodes, once there are 100. Each of 256 nodes reports every 0.64 s, so status figures are a second or two old. |
+| Early heartbeats, with news of ranges | 500 a second from all nodes. |
+| The range map | About 1,000 entries in an answer. A starting node serves once it has them all. |
+| Timestamps, verdicts, and questions about a key's other holders | For each of the three, 8,000 batches a second from all nodes, from 17 to 64 of them, rising to 20,000 at 160. A node's batches are 8 ms apart with 64 nodes, and 12.8 ms with 256, and up to four are under way. **A write can wait that much longer for each batch that it needs.** A read [normally needs none](../docs/architecture.md#a-read). |
+| Questions for point reads, at each voter of the meta group | 20,000 a second from all nodes, once there are 17. One node's are then 3.2 ms apart with 64 nodes. **A read can wait that long.** |
+| Placement | A plan takes 16 ms for 20,000 ranges on 256 nodes (`BenchmarkPlan`). There are two a second, or up to 20 while ranges move. |
+
+## Many nodes and ranges in brief
+
+In [runs before release 0.1](#runs-with-many-nodes-and-ranges), which sized no slice, 64 nodes met both with 20,000 ranges, and **missed both** with 80,000. With 20,000 ranges on 256 nodes, the busiest idle nodes **missed** the second. The meta leader is not held to it.
+
+With 8,000 ranges on 12 nodes that shared eight cores, a pin took 2.6 s, and sizing a slice 1.9 s more. The settlement night's 64,000 ranges [have not been run](#pinning-and-sizing-64000-ranges).

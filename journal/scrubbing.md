@@ -22,3 +22,7 @@ The scrubber then looked for a manifest with the number zero, and a sound node g
 **Tests.** A flip in every byte of a table, of the manifest and of the log is found, and a file that is replaced or reused meanwhile passes. `TestDamageThatNoReadMeetsIsFoundAndRepaired` flips a bit in each of the three on running nodes.
 
 **Not scrubbed.** `identity.json` and `log/reached` are checked at each start. The cache checks each piece when it is sent.
+
+## The rules at cluster version 6
+
+A node with a bad block in its store restarts, logs `keeping this node's data in place`, and goes on voting and serving what it can read. It is rebuilt once each of its ranges has been read without it. In a cluster of one or two, or if that takes over 20 s, it instead mends its replicas from the other nodes, and drops the block once nothing needs it.

@@ -69,3 +69,12 @@ The storage nodes took 3 to 16% more CPU before the night, which is within this 
 The copies that finished were right. My guess is the pace that export nodes keep when they share a file system with storage nodes, on a machine whose latency swung. That was not checked, and the full night was not run.
 
 The fault suite's six faults of export nodes ran three times. Every promise held twice. In the other run, compilers and tests shared its cores, and eight writes took over its limit of 2 s, by up to 0.7 s.
+
+## The rules at cluster version 6
+
+A range's *first* observer does the work that only one node should do, such as sorting rows for slices. The second takes its place when it fails. The second observers of one node's ranges are spread over the other zones' nodes.
+A move for balance drops an observer only when the other one's node has all of its seeds.
+
+An observer begins with a Raft snapshot, its *seed*, and needs another if no voter's log still has the entries that it lacks. A storage node sends one seed at a time, and none while it takes part in a repair.
+
+A request that has waited 2 s for one observer turns to the other, if that one is far less busy. `tidemark_export_overtaken_total` counts those.

@@ -67,3 +67,9 @@ History leaves the cache little room there, so we infer that the downloads no lo
 - Where export nodes share the storage nodes' cores, partners have waited ten times as long as their links needed, while read p99 still doubled. That pace is unchanged. It follows the machine's idle cores, and the machine had none while this was built.
 
 **Tests.** `forecast.TestDownloadsDoNotAllRunIntoTheBudgetTogether`, `forecast.TestABudgetThatWouldHaveLastedCostsNoDownload`, `forecast.TestAFewOfManyDownloadsFinishAtATenthOfThePace`, `control.TestOneOfTwoDownloadsYieldsIfABudgetWouldEndBoth` and `control.TestAnInstantHoldsWhatItsSlowestExportDoes`.
+
+## The rules at cluster version 6
+
+When not all of the admitted exports can finish, they are served in turn. That is so if several would reach the end of their leases, their `storage_budget_bytes`, or [the nodes' room for history](../docs/sizing.md#the-disk-for-exports). A budget counts once a quarter of it is in use, or a half if its clients confirm their progress.
+Those that are nearest to finishing in time go first. Each of the other late ones gets at most a sixteenth of a share, and together a fifth of the pace, besides whatever is spare. They may expire.
+An export that would finish at the present pace never gives way, and nor does one with parts whose client confirms none. Any other is taken to want the rest of its file, and one that gave way may expire even if the pace recovers. To make that choice yourself, cancel some as soon as the status page says that they will miss their leases.

@@ -70,3 +70,10 @@ The same check then put back a file from before a restart, and that passed: name
 At 5 TB an instant has 1.7 million pieces. A node kept the pieces of every section that it had been asked about, 207 MB for each instant, and walked its whole cache under one lock every second.
 Since `a1b057b` it keeps the pieces of the 4,096 sections that were used last, which we reckon at 40 MB, and each instant's list of sections, which we reckon at 6 MB. The walk lets go of the lock after 256 renderings,
 finds the exports that need one by binary search, and then rests twenty times as long as it took, up to 3 s. Tests hold both bounds. Neither has been timed at that size.
+
+## The rules at cluster version 6
+
+Because the Go client checks each piece itself, the kernel may send it a piece straight from the file, for 30 s after the node wrote or last checked that piece.
+Requests that gather at a node ask the meta leader together whether their exports are active.
+
+A home scans a piece from its own observer of the range, or else asks the less busy of the range's two. If both are missing or behind, or after rows have not matched their totals, it asks the least busy voter for the stored rows, and renders them itself. A node that is asked for a piece whose home is elsewhere fetches it from there.

@@ -62,3 +62,7 @@ Voters sent about 100 MB/s while they were needed. The two changes were not run 
 The export nodes spent about 120 s of CPU in those 15 s, and we have no profile of that. At times one of them was also held to between 0.2 and 3 cores, because a slow sync of the shared disk lowers the limit on all of its work, and not only on that which uses the disk.
 
 [The next entry](settlement-speed.md) goes on from here.
+
+## How the links are modelled
+
+No packet is really lost. Each connection is held to what classic TCP carries at that loss, so the bench cannot show what another congestion control gains. Every link drops at random, once in 20 s in the mean.

@@ -78,3 +78,8 @@ In one profile of the read by keys, decoding the body took 15%, the row cache 8%
 | 400 pages a second of that account's newest entries meanwhile | 3.8 ms, and the transfers took 5.6 to 6.2. |
 
 **Not measured:** separate machines, a table larger than memory, and the rate of debits on a hot account that is nearly empty.
+
+## The rules at cluster version 6
+
+Later writes are undone from the versions that they replaced. A leader that has lately had such a read keeps those in memory for a second or two. A read that needs more takes a new timestamp.
+A one-round write that would land beneath a read is committed in two rounds instead, and so is one that reaches a later leader than its node knew of.

@@ -156,3 +156,9 @@ The idle node had just started, and had not yet returned the memory that this to
 Three processes on a machine of their own, a million rows, and 40 instants in 15 s, alternating. At `df9f545` a copy took 1.5, 1.7 and 2.3 s of CPU, against 2.9, 3.3 and 3.2 at `3e5e7b0`.
 But the longest wait was 45, 39 and 43 s, against 39, 39 and 38. Each node sent about its least share, so the 8% more on the wire probably decided it.
 Reads were at 2.2 to 2.6 times in the worst 5 s, except in the last run with patches. That had 7.3, and a write p99 of 477 ms, which we did not trace.
+
+## The rules at cluster version 6
+
+To make the same piece for another instant,
+a replica looks up the keys that were written between the two instants, or scans the piece if it no longer knows them. The home appends those changes to the piece's file.
+The Go client gets them as [patches](../docs/http.md#cheaper-ways-to-fetch-a-piece), and any other client as whole blocks. Columns are rendered and cached separately from text. A node decodes each block of columns that it renders, and sends text in place of one that fails.

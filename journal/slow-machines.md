@@ -32,3 +32,14 @@ Five nodes, with 6,000 reads and 7,000 row writes a second, and a round trip of 
 | Write p99 | 26 to 44 | 141 to 373 | 25 to 46 |
 
 On virtual time, a meta leader whose syncs took 50 ms led nothing after 5.9 s. That test was not kept, since a sync that sleeps can stop virtual time while another goroutine waits for a mutex.
+
+## The rules at cluster version 6
+
+A storage node is *slow* if requests wait for it to run, for its syncs, or for a round trip to its nearest peer, 10 ms longer than three times what is usual among the others.
+Stoppages count by the time that requests lose in them, from the second one on, so a disk that stalls for half a second in every five is slow. So is a virtual machine whose host withholds a fifth more of the CPU time that it wants than twice the usual share.
+
+Stalls are measured only under live traffic, and during a load nothing counts without that. Each slow node raises the limit for the next by a quarter, and fewer than half are ever slow. Cores that the node's own work fills do not count.
+
+An export node is slow if it stands still for so long that requests wait 100 ms longer than three times the usual. The others then cache and send its pieces, and scan the ranges that they also observe. Up to half of the export nodes can be slow.
+
+If another node fails meanwhile, elections and writes go at the pace of the slow one. While its syncs take from 1.5 to 5 s, it then keeps the ranges that have no quorum without it, and a write can take four syncs.

@@ -70,3 +70,9 @@ On one set of 12 + 3 machines, `888e6d04` took 183 s and `12dc5647` 171 s, with 
   The time in which small slices wait for their partners had been going to the measuring of larger ones, which were then ready 3 s later.
 - **Ranking measurement as a quarter of its slice** had the large slices ready 2 s sooner, and done no sooner: 187 of 190 again.
 - **Longer writes to the cache** save nothing. A gibibyte took 0.31 s in writes of 64 KiB, and 0.33 s in writes of 1 MiB.
+
+## The rules at cluster version 6
+
+Homes render a few sections ahead of the partners, so that every node helps.
+A list of pieces names their homes, except for a node whose scans are far behind the others'. Until that has caught up, [the others send its pieces](where-the-time-goes.md#a-node-whose-scans-are-behind-sends-nothing).
+**The shortest export's work goes first,** but a sixteenth of the time goes to whatever has waited longest. Beside slices, whole copies also have an eighth of the time, and buffers of their own. The work belongs to the piece. It goes on after its client has gone, for as long as an export needs it, and has no deadline while it makes progress.

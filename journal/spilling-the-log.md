@@ -33,3 +33,13 @@ What it was sent is the growth of the survivors' bytes to peers, less their rate
 | Ten minutes, with the defaults | 7,016 MB | 7,086 MB | 7,693 MB, or 1.10 times | 0 | 39 s | 18, 31 and 246 ms |
 
 No call failed. Writes were much slower while the node caught up at about 190 MB/s. We did not trace that, and the shared disk is only a guess.
+
+## The rules at cluster version 6
+
+If the entries that a peer keeps for an absent node outgrow their limit, or under twice [the disk's reserve](../docs/sizing.md#when-a-disk-fills) is free, the peer drops them all and logs that. The node is then sent whole ranges.
+
+After `--dead-after`, or once you remove or give up the node, its replicas are rebuilt, beginning with the ranges that have the fewest. All of its peers send, and about ten nodes receive, if their zones allow that. The count towards `--dead-after` survives a failover of the meta group, but not a longer outage of it.
+Each node may send 50 MB/s for repairs and take in as much, whatever its live load, unless a queue shows at its link.
+
+While a member is down or demoted, the others *spill* the entries that their logs drop into files. When it returns, its leaders send those in slices and in turn, so that they hold up no write.
+If the files do not reach back far enough, it is sent a Raft snapshot, by the leader or by a follower that is less busy.

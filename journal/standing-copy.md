@@ -189,3 +189,12 @@ One profile of each build, for 1 GB on four busy cores, shows where the CPU went
 - **The sorted batches remain.** They hold an instant's changed rows, and all of its rows for changes, for conditions that no grant has, and where there are no export nodes.
 - **Whole copies do not use the copy.** A piece of the table has a few rows of each bin, so it would read many times its own size. The scan is about a fifth of their cost. Slices as Parquet do use it.
 - **A node that restarts under a pinned instant scans its share,** since its logs are gone.
+
+## The rules at cluster version 6
+
+A table has copies for the two sets of columns that most of its grants test. A table without such grants has none, and pays nothing. Rows are packed as columns only if they might not fit otherwise, since that costs CPU.
+Files survive a restart, and their logs are then made again by a scan. A file or a log that is lost or damaged costs only time. A file is built again once a quarter of its rows have changed.
+Beside live traffic on the same disk, upkeep writes 64 KiB at a time, for a third of the time.
+A table that has [schedules](../docs/schedules.md) is built only in the three hours before one is due, and loses its changed files three hours after, or when its slices end. Upkeep waits for up to three hours while a table has a measured export.
+
+A copy is removed within seconds of a change of its table's columns, or of the table's deletion. A file with a deleted or replaced row is built again after a minute, and five more for each GB that the node has copies of, up to three hours. It never keeps such a row for over six.

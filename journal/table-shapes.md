@@ -20,3 +20,9 @@ One trial on a table of support tickets, with UUIDs, prose, JSON and sparse colu
 - **Only `events` uses the newer types,** so the others can be measured on earlier releases too.
 - **A CSV row can now span lines.** The replay had counted rows by lines, so it now counts them apart.
 - **The ledger's bytes did not change,** and a test holds one of its rows. It is now rendered by the same code as the other shapes, which took a row from 316 to 471 ns in one noisy run of each. That is paid in loading and in the replay, and by partners only with `--base-changed`, where it adds about 0.6 s a GB. So compare second nights under one build of the bench, with `--node-binary`.
+
+## The shapes in brief
+
+Every table of the bench has an id, a revision, a balance and a tenant, and `--shape` chooses its other columns.
+The six shapes are `ledger`, whose rows have `--width` bytes, `tickets` (730 bytes), `events` (450), `orders` (710), `features` (3,400, in 240 columns) and `articles` (4,400, of uneven prose).
+Profile and tune only on the first three. The others show what a gain is worth on a table that it was not made for.

@@ -51,3 +51,8 @@ wall clock, and a new leader moves forward to the second highest count.
 The fault suite found a gap in that, once in two rounds. After all nodes were killed, the new leader had the right time and let nodes
 serve, but had not yet logged it, so an export whose lease had run out was served 6.0 s after its end, where 5 are allowed. A node now
 gets the time only with a catalog that has caught up with it (`a0ff0dd`).
+
+## The rules at cluster version 6
+
+Arm and seal each go out in waves, so that live requests do not queue behind a command for every range. Requests for the same tables that arrive close together share one instant, and so do those that wait beside a request for all of their tables. A repeat of a request is answered as soon as its first try is granted.
+Pins take turns up to their cuts, and those of different tables are sealed side by side. A table whose ranges are down or slow is pinned out of turn, at a ceiling that lies further ahead the longer it needed the last time. It holds up another for at most about 1.5 s. That other then passes its instant, and it begins again. Range leaders compare their pins with the catalog every second, and drop those that have ended.

@@ -113,3 +113,8 @@ The links add 1 GB to the rows. So the target is met while under about 7% of the
   The first also decodes every record by itself, and requires just the versions that the pins see, with no cell that is wrong, filed twice or not needed. It catches cold cells that are filed for too many pins.
 
 The tests of disk budgets used to fill history by adding to rows, which no longer fills it. They now replace as many rows, with the same limits.
+
+## The rules at cluster version 6
+
+If a write changes only a few cells of a wide row, history takes just those, and the instant reads the others from the current row. A later write files any other cell before it changes that.
+A version is kept whole if the write changes over half of its bytes, or leaves fewer than 128.

@@ -91,3 +91,16 @@ The cost follows the 24,000 requests a second, and hardly the commits. The state
 By the encoding, a commit puts about 60 bytes in the log, which is 4 MB a second at 70,000. Sending an inquiry with the same node's pleas would halve the requests, and was not built.
 
 In the fault suite, killing the meta leader held writes up for 0.70 s. We did not measure whether a large command of the catalog delays commits more than it delayed timestamps. They now queue behind it in the log.
+
+## The leader's limit
+
+The leader's cost follows the batches, and hardly the commits. In [a trial](#measured) of release 0.4's design, 16 nodes on one machine asked as 96 would, and 72,000 commits a second took 1.6 to 1.7 of its cores.
+It fell behind at about 270,000, which bounds the whole cluster's transactions that take locks. *By extrapolation*, four times production (256 nodes and 80,000 ranges) also takes 0.8 of a core when idle.
+
+## The rules at cluster version 6
+
+The meta group keeps a commit in memory until its coordinator says that every range has logged it. It keeps any other verdict until every range has logged that it will never need one so old, and from then on judges no attempt of that age.
+It also keeps a *trail* of the latest commits with their ranges, from which a [recovery](../docs/failures.md#recovering-a-range) finishes or names those that a replica has missed. That covers half a minute while all nodes are well, and otherwise up to 64 MiB.
+
+Each node asks for its timestamps and its verdicts in batches. The meta leader confirms its term before it gives out timestamps, as a range's leader does for a read.
+Each new meta leader skips a random number of timestamps, so that a cluster which is rolled back does not issue the same ones again.

@@ -147,3 +147,26 @@ Waking an idle processor after each slice did not improve the ratios, nor did `G
 The first version showed ratios of 4 to 175 at fixed shares. It started forty partners from the live load's own cores, and timed its
 requests with `nanosleep`, which holds a Go processor. Partners now start from a thread on their own cores, and the load runs on a
 timer that is a file. The governor changed at the same time, and the ratios fell to about 3.
+
+## Release 0.2
+
+All of Tidemark's processes had 4 cores of a 32-core AMD EPYC guest that ran nothing else, with 5 million rows of 256 bytes, 4,000 reads and 1,000 transfers a second.
+The live load and the 40 partners, who use `pull`, had other cores. There is one replica, and no TLS. A lone node [syncs twice for each write](bugs/zeroed-log-tail.md), and these runs had one sync. Baselines lasted 60 s, which is shorter than the method asks for the longer nights, or 30 s with the export node.
+
+    go run ./cmd/versus -tidemark ./tidemark -nights rush -server-cpus 0-3 -load-cpus 4-7 -partner-cpus 8-13
+    go run ./cmd/versus ... -export-nodes 1 -server-cpus 0-1 -export-cpus 2-3 -baseline 30s
+
+| 40 copies at once, as NDJSON | Runs | Seconds | CPU s a copy | Read p99 without exports | Reads, at worst | Writes, at worst | Verdict |
+|---|--:|--:|--:|--:|---|---|---|
+| One storage node | 3 | 120 to 160 | 1.7 to 2.0 | 0.7 ms | 1.13, 1.26, 1.11 | 1.03, 1.07, 1.05 | All passed |
+| The same, with the partners on 24 cores | 2 | 86 to 88 | 1.3 | 0.6 to 0.8 ms | 1.28, 1.38, **2.36** | 1.04, 1.07, 1.20 | Both failed |
+| One storage and one export node, on two cores each | 1 | 24 | 0.6 | 0.7 ms | 1.34, 1.32, 1.40 | 1.10, 1.10, 1.13 | Passed |
+| PostgreSQL 15, four exports at a time at nice 19, scaled from 8 copies | 1 | 230 | 18 | 0.7 ms | 1.17; worst 5 s 1.38 | 3.9; 0.4 | Void |
+
+PostgreSQL ran with shorter baselines, on a like machine that other jobs were using, so its time may be too high.
+
+That export node had no pace. One that shares a disk with a storage node [slows down](../docs/export-nodes.md) when syncs there do, so it may take longer.
+On one machine, give the export node cores of its own with `taskset`, and keep the partners to a few cores. On this guest, 22 busy cores of any kind take read p99 on the other cores to about three times its level, and 6 do not.
+
+Light traffic slows an export by about two fifths. One curl of 3 million rows from one node on four cores took 4.4 s alone, and 6.3 s beside 500 reads a second on another table. These are medians of three runs.
+The second download cost the node 15 s of CPU.

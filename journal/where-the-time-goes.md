@@ -3,11 +3,11 @@
 ## The question
 
 One machine cannot answer this, since its nodes share a disk and a page cache, and loopback has no price for a packet.
-On the brief's own test, 50 million rows of 1,667 bytes on 16 small nodes, how long is the night beside the least that the hardware could need? What do the machines do meanwhile, and why are the last ones last?
+With 50 million rows of 1,667 bytes on 16 small nodes, how long is the night beside the least that the hardware could need? What do the machines do meanwhile, and why are the last ones last?
 
 ## The method
 
-**This is the brief's size for a test, and a sixtieth of production's 5 TB.** The virtual machines have disks of 32 GB, so production's table would need over 600 of them.
+**This is a sixtieth of production's 5 TB.** The virtual machines have disks of 32 GB, so production's table would need over 600 of them.
 
 There were 16 storage and 6 export nodes of 4 cores, with one observer of each range. Each storage node had 5 GB of memory, page cache included, for 15 GB of rows. Six machines sent the live load, and ten of 6 cores ran the 40 partners.
 The network runs through tunnels in user space, on the machines' own cores, and the hosts took up to 63% of some machine's CPU. Speeds vary between machines by a factor of two or more.

@@ -77,3 +77,9 @@ A life of three episodes covers two or three virtual minutes, and takes about 6 
 - A process's clock first counted from its machine's boot. It went backwards for a dead process whose machine had started again, and that process panicked.
 - Two lives never healed after an old image was put back. The image was of a member that the machine had had before, so the present member's disk was simply lost, and a restart beside a lost disk needs an operator. That is now an episode of its own.
 - An export seemed to lack a write after a cluster had moved. A client had been halfway through its old list of URLs, and had reached the originals, which are by design a separate cluster.
+
+## What a life does
+
+A life takes one to six storage nodes through random episodes of kills, power cuts, pauses, partitions, bad disks, wrong clocks and changes of nodes, which `episodes.go` lists. Then all faults are mended, and the cluster must heal, with an operator only where the manual needs one.
+A life that fails keeps its log, and prints the command that replays it. That may take several tries, since a seed does not fix the order of goroutines.
+A pause holds up only a machine's network, and the commands do not run. A power cut begins a new boot, with nothing in memory.
