@@ -236,6 +236,17 @@ func TestAFalseMatchCostsOnlyTheWholePiece(t *testing.T) {
 	}
 }
 
+// Two rows in each other's place have the piece's length and checksum, so only its digest tells.
+func TestABaseWithTheRightChecksumIsNotTakenForThePiece(t *testing.T) {
+	t.Parallel()
+	for _, format := range []base.Format{base.NDJSON, base.CSV} {
+		n := newSecondNight(t, format, narrowRows(500))
+		lines := slices.Collect(bytes.Lines(n.old))
+		lines[7], lines[8] = lines[8], lines[7]
+		n.wireBytes(n.pin(nil), client.DownloadOptions{Base: bytes.NewReader(bytes.Join(lines, nil))}) // it checks the copy
+	}
+}
+
 func TestMalformedComparisonsAreRefused(t *testing.T) {
 	t.Parallel()
 	n := newSecondNight(t, base.NDJSON, narrowRows(500))
