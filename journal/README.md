@@ -113,7 +113,7 @@ Some entries keep words that the code and the manual no longer use.
 | [retiring-ranges](retiring-ranges.md) | Replacing empty neighbours by one range | |
 | [purging-rows](purging-rows.md) | `rows delete`, and giving the disk back after it | |
 | [crowded-ranges](crowded-ranges.md) | Keeping a hot or stuck range from delaying others | |
-| [slow-machines](slow-machines.md) | Taking the leaderships from a slow machine | |
+| [slow-machines](slow-machines.md) | Finding a slow machine, and taking its leaderships, majorities and calls | |
 | [dedicated-leaders](dedicated-leaders.md) | Why the meta leader of a large cluster, and the leader of a very hot range, lead nothing else | |
 | [slow-commits](slow-commits.md) | Keeping a slow cluster from making more work for itself | |
 | [several-rows](several-rows.md) | Scans and reads of several keys at one timestamp, and a minimum on an add | |

@@ -57,7 +57,7 @@ A storage node wrote 9 MB/s, log included, and read 17 MB/s in 1,500 reads a sec
   That node still sent more than any other, so the work that only it could do had a quarter of its program's CPU.
 - **The tail was a slow machine.** The last four partners shared one whose host took half of its CPU.
 - **The refused writes came with slow machines too.** Four storage nodes lost 38 to 61% of their CPU. They gave up their leaderships, but kept their replicas, and two of them were in the same 38 ranges.
-  Our guess is that those ranges had no majority that kept up, and that their locks spread the delay. We did not trace it. The marks for slowness also flapped: 23 were set and 22 lifted in 18 minutes.
+  Our guess is that those ranges had no majority that kept up, and that their locks spread the delay. [That was so](slow-machines.md#ranges-whose-majority-is-slow), at least in part. The marks for slowness also flapped: 23 were set and 22 lifted in 18 minutes.
 
 ## A node whose scans are behind sends nothing
 
