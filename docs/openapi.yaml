@@ -443,7 +443,7 @@ paths:
       operationId: beginLoadPart
       summary: Begin a part of a load, which is a span of keys with all of its rows (admin)
       description: >-
-        Each part becomes a range, and ranges never merge, so a part of a large table should have 32 to 128 MiB of NDJSON.
+        Each part becomes a range, and ranges with rows never merge, so a part of a large table should have 32 to 128 MiB of NDJSON.
         Any client may send any part, in any order. If the load has stored a part with this span, the answer says so, and has no id.
       requestBody:
         required: true

@@ -14,7 +14,7 @@ const (
 	firstSampleGap = 16 << 10
 	maxSampleKeys  = 1 << 15
 
-	// A table is cut into rangesPerNode parts for each node, within these sizes. Ranges never merge, so those that it has count.
+	// A table is cut into rangesPerNode parts for each node, within these sizes. Ranges with rows never merge, so those that it has count.
 	rangesPerNode = 4
 	minRangeBytes = 4 << 20
 	maxRangeBytes = 128 << 20 // half the size at which a range splits by default
