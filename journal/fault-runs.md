@@ -293,7 +293,39 @@ In [two other runs](fault-runs.md#power-cuts-and-partitions-with-export-nodes), 
 
 ## Retirements, markers and old disks
 
-A model-run tester that had written none of the code recorded what clients sent and got back, while ranges were retired and nodes were put back to old images.
+A model-run tester that had written none of the code recorded what clients sent and got back, while ranges were retired and nodes were put back to old images. Its load and checker are not the project's.
+The checker settles every transaction in doubt, replays the commits, and holds each read and export to that replay. Beside its usual tables, one is a ring of appended and deleted rows, with writes, splits and faults aimed at each freeze.
+Another is purged by `rows delete` while some rows stop matching. Images were taken of frozen, killed and stopped nodes. They were put back on the same boot or a new one: alone, beside a death, or after a write that only a dead node had witnessed. Nobody vouched after those.
+
+| Commit | Storage nodes | Besides old disks | Faults | Old disks | Commits | Exports | Breaches |
+|---|---|---|--:|--:|--:|--:|---|
+| `b95347bf` | 5 | Every kind of fault, changes of columns, loads | 30 | 3 | 30,006 | 659 | None, but the checker had to learn `snapshot_late` |
+| `b95347bf` | 3 | Restarts beside a dead node | 12 | 6 | 37,278 | 617 | None |
+| `b95347bf` | 4 | Mixed with release 0.5, and then upgraded | 41 | 4 | 37,327 | 746 | None |
+| `bbfa9d22` | 4 | Standing copies | 21 | 3 | 38,258 | 481 | None |
+| `bbfa9d22` | 6 | Zones, and restarts of all | | | | | [**Eleven ranges stopped for good**](bugs/retired-replica-in-the-way.md). The run was ended, and its record was not checked. |
+| `211259dd` | 3 | Stalling logs | 61 | 4 | 22,058 | 402 | None |
+| `3205c527` | 6 | Zones, as in the run that failed | 53 | 6 | 34,227 | 617 | None |
+| `3205c527` | 4 | Stalling logs, empty disks, removals | 50 | 8 | 25,256 | 448 | None |
+| `3205c527` | 3 | Damaged files, and no old disk | 37 | 0 | 35,068 | 550 | None |
+| `7e99cbe4` | 6 | Nodes that stutter, and slow links | 29 | 6 | 30,181 | 1,315 | None |
+| `7e99cbe4` | 3 | Mixed with release 0.5, and then upgraded | 46 | 12 | 26,990 | 417 | None |
+| `393cde87` | 5 | Every kind of fault, changes of columns, loads | 70 | 3 | 44,562 | 1,437 | None |
+| `393cde87` | 6 | Zones, and restarts of all | 71 | 7 | 34,070 | 725 | None |
+| `393cde87` | 3 | Stalling logs, standing copies | 82 | 11 | 35,168 | 468 | None |
+
+The runs took 3 to 7 minutes each, on a crowded machine, and have no seeds. The thirteen that were checked had 3.0 million reads and 207,000 purged rows. The last ten of those logged 425 rounds of freezing and 271 successions.
+The checker caught all 55 kinds of lie that were planted in its records. *Stalling logs* is a build whose log pauses before a write for up to 1.5 s, so that leaders answer early and a kill loses what was waiting.
+It also flushes its store every 300 ms, retires ranges after 2 s, and always lets observers put off applying.
+
+On whole nodes, where power cuts lose unsynced data, `whole.TestAnOldDiskAndAnAbsentNodeUndoNoRetirement` passed 45 seeds. Random stories of an old disk and a lagging node found [a second bug](bugs/old-disk-beside-sleeping-leaders.md) in 2 of 130 seeds, and passed 300 once that was fixed.
+400 purges with random conditions on a compound key deleted what a model did.
+
+The record says nothing of latency, clocks, backups, `ranges recover`, a retry that comes after its range has been retired, or whether a double fault needs an operator while the other node is away. No run made sure of reading ahead, or of a tie being broken.
+Reading the code left two things open:
+
+- A range's refusal of a second prepare of one attempt is not gated by version. In a log of release 0.5 that can occur only just after a recovery has joined two neighbours, where 0.5 loses a write. Replicas of the two releases would then differ.
+- A marker outlasts a later run of its node that could not write it, such as one of release 0.5 or on another machine. If an operator has vouched for that run while half of the witnesses were cut off, those would uphold the marker beside the old folder. This was not tried.
 
 ## A reboot, a rebuild and a resizing
 
