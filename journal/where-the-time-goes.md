@@ -92,3 +92,58 @@ Beyond that only fewer bytes help, as on [the second night](second-night.md).
 ## The settlement night on machines
 
 On one machine this night's nodes share cores and a disk. On 12 + 3 separate machines, with a zone killed, how many of 600 partners are in time, beside release 0.5 on the same machines, and where does their time go?
+
+The three nights ran in this order on the same 31 machines of 4 cores, with 20 GB in two tables, 8 partners of whole copies and 592 of slices. One zone of three died 14 s into each, for a minute. Each is one run, with seed 6302 and the newest bench.
+
+    tidemark bench --settlement --rows 50000000 --partners 600 --slices 592 --writes 40000 --reads 20000 \
+        --drop-every 45s --slack 20s --baseline 45s --after 20s --give-up-after 5m --expect-losses 5 \
+        --seed 6302 --worker I/16 --load-workers 6 --coordinator HOST:7300
+
+**All three failed, and no partner was in time.** Most deadlines are about 31 s. Every copy that finished was right, and no write was lost. In both new builds' nights the bench stopped waiting for the standing copies, and in the first over a third of their files were unbuilt at the instant.
+
+| | `211259dd` | Release 0.5 | `24b74edf` |
+|---|--:|--:|--:|
+| Slices sized: half, 90%, the last, s | 74, 88, never | 184, 197, 232 | 35, 165, never |
+| Slices verified: half, 90%, the last | 85, 105, never | 207, 253, never | 176, never, never |
+| Slices finished within 300 s, of 1,184 | 1,171 | 1,183 | **848** |
+| Whole copies, of 16 | **0** | 8 | **0** |
+| GB on the wire | 3.5 | 21.7 | 6.3 |
+| Transactions committed | 99.9% | 95.7% | 96.2% |
+| Read p50 and p99 in the night, ms | 14, 165 | 48, 811 | 24, 326 |
+| Most that a host took from a storage node | 53% | 21% | 40% |
+| Export nodes' cores before the night, building included | 7.1 | 1.8 | 6.2 |
+| Cleanup, s | **68** | 12 | 14 |
+
+| The two surviving export nodes, from 20 to 70 s | `211259dd` | `24b74edf` |
+|---|--:|--:|
+| Computing | 51% | 41% |
+| System calls | 16% | 13% |
+| The tunnel and the kernel | 13% | 15% |
+| Awaiting the disk | 5% | 1% |
+| Taken by the host | 2% | 15% |
+| Idle | 14% | 16% |
+
+**The limit is about 50 s, which is beyond the deadlines.** Slices and whole copies together cost about 15 CPU seconds a GB [on one machine](standing-copy.md), or 300 in all. Following the writes took 1.3 cores of each export node, which leaves 8 cores before the kill and 5.4 after it.
+
+**The new builds deliver a sixth to a third of release 0.5's bytes here, so for whole copies they are a regression.** The machines were busy, and with the wrong work. Following the live writes took 37 to 65% of the program's CPU on the export nodes in every profile, and half of that was reading old rows.
+With two observers on three nodes, each follows two thirds of all writes. Putting that off gains only 20 s, after which it competes with the partners at full speed.
+
+### A wrong guess
+
+In the first night the dead export node passed its one minute of `--dead-after` just as it returned. The survivors were each seeded with 100 more ranges, fell 210 s behind, and the node was then seeded again. We took that for the cause.
+So an absent export node now keeps its ranges for the storage nodes' 15 minutes, as long as each has another observer that is up.
+
+In the third night the seeds fell from 322 to 1, the lag to 45 s, and the cleanup passed. **But the partners did worse.** We kept the rule for those gains, and one run on machines that varied this much cannot say whether it cost the partners anything.
+One survivor lost 27% of its CPU to its host, and little was delivered in the minute before the rule could act. The node that came back also became the home of its sections again, and scanned 10.5 GB for them.
+
+### What stands in the way
+
+These are the next things to try, in order. None has been tried.
+
+1. **An observer should not need the old row.** Applying an `add` reads it, where the leader could send the new cells and totals. Failing that, one observer halves the cost, and may be the better default for export nodes this small.
+2. **Turning to the other observer repeats work when both are busy.** The third night had 4,056 such turns in its first 230 s. Its nodes sorted 11.8 GB and inherited 16.7, for 20 GB of tables.
+3. **A node that returns should not become a section's home** for an instant whose batch the other observer has made.
+
+## The wide night again
+
+Does a whole night gain what the minute-long runs did, and do the transactions commit now that replicas leave slow machines?
