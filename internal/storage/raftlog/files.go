@@ -20,6 +20,8 @@ const (
 	// reserve is allocated beyond a segment's size, so that a full disk has room for the
 	// checkpoint that frees it.
 	reserve = 2 << 20
+	// Segments of up to smallSegmentBytes give their reserve back when they are sealed, or it would be much of a small disk.
+	smallSegmentBytes, shortChain = 4 * reserve, 2
 
 	// fillBytes is how far ahead of small records a file is filled with zeros.
 	fillBytes = 256 << 10
@@ -160,6 +162,10 @@ func (f *files) moveOn(seq uint64) error {
 	}
 	if err := f.sync(); err != nil {
 		return err
+	}
+	// A short chain keeps its reserves, so that it can recycle its files on a disk with no free byte.
+	if f.segmentSize <= smallSegmentBytes && f.active.id >= f.floor+shortChain {
+		f.active.releaseReserve()
 	}
 	f.add(f.next)
 	f.next = nil

@@ -159,6 +159,14 @@ func (s *segment) fillAhead() {
 	_, _ = s.file.WriteAt(zeros[:s.filled-s.end], s.end)
 }
 
+// releaseReserve frees the room that is allocated beyond the file's end. It changes no byte, and a failure only costs that room.
+func (s *segment) releaseReserve() {
+	info, err := s.file.Stat()
+	if file, ok := s.file.(interface{ Truncate(int64) error }); ok && err == nil {
+		_ = file.Truncate(info.Size())
+	}
+}
+
 func (s *segment) readAt(p []byte, offset int64) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
