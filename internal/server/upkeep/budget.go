@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 const (
@@ -31,6 +33,7 @@ type diskBudget struct {
 	keeper     *Keeper
 	last       atomic.Pointer[meta.Budget]
 	cacheLimit int64
+	flushing   sync.Mutex
 	smallCache atomic.Bool // there is no room for one, or for what partners come back for
 }
 
@@ -50,8 +53,6 @@ func (b *diskBudget) run() {
 // balance sets the cache's limit, and measures the budget.
 func (b *diskBudget) balance() meta.Budget {
 	k, db := b.keeper, b.keeper.Host.Store
-	needing := func(history int64) meta.Budget { return meta.Budget{Limit: k.ExportDiskBytes, History: history} }
-
 	unflushed := db.UnflushedHistoryBytes() // first, so that a flush in between is counted twice and not missed
 	files := db.HistoryFileBytes()
 	load, left := k.diskLoad(), UsableBytes(k.ExportDiskBytes)-files-unflushed
@@ -65,24 +66,43 @@ func (b *diskBudget) balance() meta.Budget {
 	b.giveCache(max(room, 0))
 	b.smallCache.Store(room <= 0 || k.Exports.CacheTooSmall())
 
-	budget := needing(files + unflushed)
+	budget := b.needing(files + unflushed)
 	db.SetTight(budget.Full() || pressure >= control.NoNewPins)
 	if budget.Full() {
-		// Near the limit the figure decides whether pins end, so it must not count what is deleted, or what compression will save.
-		budget = b.measure()
-		if unflushed > k.ExportDiskBytes/budgetDoubtPart && budget.Excess() <= 0 && needing(budget.History+unflushed).Full() {
-			k.Host.Checkpoint()
-			budget = b.measure()
-		}
+		budget = b.measureNearLimit(unflushed)
 	}
 	budget.Used = db.HistoryFileBytes() + k.Exports.CacheBytes() + k.Exports.StandingBytes()
 	return budget
 }
 
+func (b *diskBudget) needing(history int64) meta.Budget {
+	return meta.Budget{Limit: b.keeper.ExportDiskBytes, History: history}
+}
+
+// measureNearLimit returns the figure that decides whether pins end, so it must not count what is deleted, or what compression will save.
+// It flushes if that is in doubt, but does not wait out a slow disk: history grows meanwhile, and the meta leader must hear of that.
+func (b *diskBudget) measureNearLimit(unflushed int64) meta.Budget {
+	budget := b.measure()
+	if unflushed <= budget.Limit/budgetDoubtPart || budget.Excess() > 0 || !b.needing(budget.History+unflushed).Full() {
+		return budget
+	}
+	wait.AtMost(budgetEvery, b.flush)
+	return b.measure()
+}
+
+// flush does nothing while an earlier one is under way.
+func (b *diskBudget) flush() {
+	alone := b.flushing.TryLock()
+	if alone {
+		defer b.flushing.Unlock()
+		b.keeper.Host.Checkpoint()
+	}
+}
+
 // measure returns the budget with the history that is in files or waits for room there, less what has been deleted.
 func (b *diskBudget) measure() meta.Budget {
 	db := b.keeper.Host.Store
-	return meta.Budget{Limit: b.keeper.ExportDiskBytes, History: db.HistoryFileBytes() - db.DeletedHistoryBytes() + db.WaitingHistoryBytes()}
+	return b.needing(db.HistoryFileBytes() - db.DeletedHistoryBytes() + db.WaitingHistoryBytes())
 }
 
 // giveCache lets the cache have some of the budget, and history the rest. Neither gets more until the other has given it up.

@@ -63,6 +63,7 @@ type Keeper struct {
 	historyBytes atomic.Int64
 	unconverted  atomic.Int64
 	filling      meter // of the store
+	writing      meter // the same, without history
 	cpu          meter // of the process, in nanoseconds
 }
 

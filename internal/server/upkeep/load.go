@@ -41,7 +41,8 @@ func (k *Keeper) diskLoad() meta.Load {
 	look()
 	if control.PressureOf(load) >= control.NoNewPins {
 		// Writes go on for about a second after the disk is found full, and each goes to the log and to the store.
-		load.DiskOwed = k.Host.OwedBytes() + 2*load.DiskFilling
+		// Their history does not count, since they are refused for this only once no instant holds any.
+		load.DiskOwed = k.Host.OwedBytes() + 2*k.writing.rate.Load()
 	} else {
 		k.Host.NoteRoom()
 	}
@@ -74,6 +75,12 @@ func (k *Keeper) NoteFull(nodes []base.NodeID) {
 
 // uptime paces upkeep. It stands still while the machine is suspended, so no lease may use it.
 func (k *Keeper) uptime() time.Duration { return time.Since(k.began) }
+
+func (k *Keeper) readMeters(now time.Duration) {
+	k.filling.read(k.Host.Store.Written(), now)
+	k.writing.read(k.Host.Store.WrittenLive(), now)
+	k.cpu.read(int64(k.ProcessCPU()), now)
+}
 
 // meter turns the readings of a counter into its growth in about the last second.
 type meter struct {

@@ -25,8 +25,7 @@ func (k *Keeper) makeSurvey(view *meta.View) *control.Survey {
 		}
 	}
 	k.historyBytes.Store(history)
-	k.filling.read(k.Host.Store.Written(), k.uptime())
-	k.cpu.read(int64(k.ProcessCPU()), k.uptime())
+	k.readMeters(k.uptime())
 
 	type hold struct {
 		*meta.Export

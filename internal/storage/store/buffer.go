@@ -268,6 +268,7 @@ func (b *Buffer) Commit() {
 	b.runs.Committed()
 	s.committed(deleted, writes)
 	s.written.Add(int64(bytes))
+	s.live.Add(liveBytes(writes))
 	s.unlinker.noteWrites(writes)
 	s.reclaimer.note(deleted)
 	s.reclaimer.noteThinned(thinnedBy(writes))

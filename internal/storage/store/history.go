@@ -14,6 +14,18 @@ const heldSpaces = statemachine.HistorySpace + statemachine.PieceSpace
 
 func isHeld(key string) bool { return strings.IndexByte(heldSpaces, key[0]) >= 0 }
 
+// WrittenLive returns the part of [Store.Written] that the same writes would have taken with no instant pinned.
+func (s *Store) WrittenLive() int64 { return s.live.Load() }
+
+func liveBytes(writes []keyedWrite) (bytes int64) {
+	for _, w := range writes {
+		if !isHeld(w.key) {
+			bytes += int64(w.storedBytes())
+		}
+	}
+	return bytes
+}
+
 // HistoryFileBytes returns how much of the store's files is old versions and lists of pieces, deleted ones included.
 func (s *Store) HistoryFileBytes() int64 { return s.heldTableBytes() + s.runs.Bytes() }
 

@@ -73,13 +73,16 @@ func (c *patchCounts) limit(writes []keyedWrite) (bytes int) {
 		if w.patch != nil && !c.admit(w.key) {
 			w.patch = nil
 		}
-		if w.patch != nil {
-			bytes += len(w.key) + len(w.patch)
-		} else {
-			bytes += len(w.key) + len(w.value)
-		}
+		bytes += w.storedBytes()
 	}
 	return bytes
+}
+
+func (w *keyedWrite) storedBytes() int {
+	if w.patch != nil {
+		return len(w.key) + len(w.patch)
+	}
+	return len(w.key) + len(w.value)
 }
 
 func (c *patchCounts) admit(key string) bool {

@@ -71,6 +71,7 @@ type Store struct {
 	pacer     pacer
 	watch     watch
 	written   atomic.Int64
+	live      atomic.Int64 // see [Store.WrittenLive]
 	rotation  rotation
 	unflushed unflushed
 	overshoot overshoot
