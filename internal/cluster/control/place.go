@@ -122,9 +122,13 @@ func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
 	}
 	for _, n := range members {
 		r, crashed := l.nodes[n.ID], slices.Contains(l.crashed, n.ID)
+		var wait time.Duration
+		if r != nil {
+			wait = max(r.load.Stall, r.load.Sync)
+		}
 		nodes = append(nodes, placement.Node{
 			ID: n.ID, Zone: n.Zone, Up: r != nil && l.up(n) && !crashed, Crashed: crashed, Removed: !n.Staying(), Leaving: l.leaving(n), Full: r != nil && (PressureOf(r.load) >= NoNewPins || r.load.Damaged),
-			Yields: n.Yield() != "", Slow: n.Slow, Ailing: n.Slow && slices.Contains(l.ailing, n.ID),
+			Yields: n.Yield() != "", Slow: n.Slow, Ailing: n.Slow && slices.Contains(l.ailing, n.ID), Wait: wait,
 			Silent: l.isSilent(n), Lost: n.Lost, Exports: exports, Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
 		})
 	}

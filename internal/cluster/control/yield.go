@@ -72,7 +72,7 @@ func usual(figures []time.Duration) time.Duration {
 // A node must be over the limit twice in a row, since a stall that all share is not reported by all at once.
 func (s *slowness) review(now time.Time, members []meta.Node, loads map[base.NodeID]meta.Load) *meta.Slowness {
 	var slowest, recovered *meta.Slowness
-	worst, slow, suspects := 1.0, 0, s.suspects
+	worst, slow, all, suspects := 1.0, 0, len(loads), s.suspects
 	s.suspects = nil
 	for _, n := range members {
 		switch over, p := s.excess(n.ID, loads), s.probation[n.ID]; {
@@ -91,8 +91,11 @@ func (s *slowness) review(now time.Time, members []meta.Node, loads map[base.Nod
 			recovered = &meta.Slowness{Node: n.ID}
 		}
 		slow++
+		if _, up := loads[n.ID]; !up { // its heartbeats may only be late, and it must not count on one side alone
+			all++
+		}
 	}
-	if !s.mayBeSlow(slow+1, len(loads)) || worst <= 1+slowStep*float64(slow) {
+	if !s.mayBeSlow(slow+1, all) || worst <= 1+slowStep*float64(slow) {
 		return recovered
 	}
 	return slowest

@@ -10,9 +10,13 @@ import (
 )
 
 // changesOfSlowness plays ten minutes on five nodes, and returns the seconds at which a node became slow, or ceased to be.
-func changesOfSlowness(stallMillis func(n meta.Node, second int) int) (changes []int) {
+func changesOfSlowness(stallMillis func(n meta.Node, second int) int) []int {
+	return changesWithin(600, stallMillis)
+}
+
+func changesWithin(seconds int, stallMillis func(n meta.Node, second int) int) (changes []int) {
 	s, members := newSlowness(meta.StorageNode), []meta.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
-	for second := range 600 {
+	for second := range seconds {
 		loads := map[base.NodeID]meta.Load{}
 		for _, n := range members {
 			loads[n.ID] = meta.Load{Stall: time.Microsecond + time.Duration(stallMillis(n, second))*time.Millisecond}
@@ -39,6 +43,43 @@ func TestOnlyAFewNodesAreSlowAndTheyDoNotFlap(t *testing.T) {
 	must.Equal(t, "all, with noise", len(changesOfSlowness(func(n meta.Node, second int) int { return 20 + (7*int(n.ID)+second)%40 })), 0)
 }
 
+func TestProbationsGrowToHalfAnHourAndNoFurther(t *testing.T) {
+	changes := changesWithin(2*3600, func(n meta.Node, _ int) int { return map[bool]int{true: 32}[n.ID == 2 && !n.Slow] })
+	var waits []int
+	for i := 1; i < len(changes); i += 2 {
+		waits = append(waits, changes[i]-changes[i-1]-2) // it begins at the next review, and ends at the first one past it
+	}
+	must.Equal(t, "the probations, in seconds", waits, []int{20, 120, 720, 1800, 1800, 1800})
+}
+
+func TestOnlyReviewsInARowMakeANodeSlow(t *testing.T) {
+	changes := changesOfSlowness(func(n meta.Node, second int) int { return map[bool]int{true: 32}[n.ID == 2 && second%2 == 0] })
+	must.Equal(t, "changes of a node that is over the limit at every other review", len(changes), 0)
+}
+
+func TestTwoNodesThatStarveTogetherAreMarkedOneReviewApart(t *testing.T) {
+	changes := changesOfSlowness(func(n meta.Node, _ int) int { return map[bool]int{true: 32}[n.ID <= 2] })
+	must.Equal(t, "the changes", changes, []int{1, 2})
+}
+
+func TestFewerThanHalfOfTheStorageNodesAreEverSlow(t *testing.T) {
+	for size := 2; size <= 9; size++ {
+		s, members, loads, marked := newSlowness(meta.StorageNode), make([]meta.Node, size), map[base.NodeID]meta.Load{}, 0
+		for i := range members {
+			members[i].ID = base.NodeID(i + 1)
+		}
+		for second := range 2 * size { // too short for a probation
+			for i, n := range members {
+				loads[n.ID] = meta.Load{Stall: map[bool]time.Duration{true: time.Second, false: 1}[i == second/2]}
+			}
+			if change := s.review(time.Unix(int64(second), 0), members, loads); change != nil {
+				members[change.Node-1].Slow, marked = change.Slow, marked+1
+			}
+		}
+		must.Equal(t, "the nodes that were marked", marked, (size-1)/2)
+	}
+}
+
 func TestSlowSyncsMakeANodeSlow(t *testing.T) {
 	review := func(first, second, third time.Duration) *meta.Slowness {
 		return verdictOn(meta.StorageNode, meta.Load{Sync: first}, meta.Load{Sync: second}, meta.Load{Sync: third})
@@ -57,7 +98,7 @@ func TestABusyClusterDoesNotMarkOneNodeAfterAnother(t *testing.T) {
 	}
 	marks := func(n *meta.Node, stall time.Duration) bool {
 		loads[n.ID] = meta.Load{Stall: stall}
-		s.review(time.Unix(1, 0), members, loads)
+		must.Equal(t, "no change at the first review", s.review(time.Unix(1, 0), members, loads) == nil, true)
 		n.Slow, n.Slowdowns = s.review(time.Unix(1, 0), members, loads) != nil, 1
 		return n.Slow
 	}
@@ -129,4 +170,22 @@ func TestAnExportNodeIsSlowOnlyIfItStandsStill(t *testing.T) {
 	must.Equal(t, "both", review(320, 320), false)
 	must.Equal(t, "with short stalls", review(40, 1), false)
 	must.Equal(t, "alone", verdictOn(meta.ExportNode, meta.Load{Stall: time.Second}) == nil, true)
+}
+
+// A slow node is the last that a new meta leader hears from.
+func TestASlowNodeWhoseHeartbeatsAreLateDoesNotDelayTheNextMark(t *testing.T) {
+	review := func(size int, up ...base.NodeID) *meta.Slowness {
+		s, members, loads := newSlowness(meta.StorageNode), []meta.Node{{ID: 1, Slow: true, Slowdowns: 1}}, map[base.NodeID]meta.Load{2: {Stall: time.Second}}
+		for len(members) < size {
+			members = append(members, meta.Node{ID: base.NodeID(len(members) + 1)})
+		}
+		for _, node := range up {
+			loads[node] = meta.Load{Stall: time.Millisecond}
+		}
+		s.review(time.Unix(1, 0), members, loads)
+		return s.review(time.Unix(2, 0), members, loads)
+	}
+	must.Equal(t, "beside three sound nodes", review(5, 3, 4, 5), &meta.Slowness{Node: 2, Slow: true})
+	must.Equal(t, "if one of those is down too", review(5, 3, 4) == nil, true)
+	must.Equal(t, "if there are only two", review(4, 3, 4) == nil, true)
 }

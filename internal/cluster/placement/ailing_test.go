@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -113,4 +114,24 @@ func TestTheMetaGroupGetsAMajorityThatIsNotAiling(t *testing.T) {
 	must.Equal(t, "its members beside two that are ailing", c.settleMeta(d).Replicas, d.Replicas)
 	c.setAiling(true, voters[2])
 	must.Equal(t, "it has a majority beside three", c.settleMeta(d).HasQuorum(func(node base.NodeID) bool { return !c.nodes[node-1].Ailing }), true)
+}
+
+func TestASlowMetaLeaderPassesOverANodeThatIsAboutToBeMarked(t *testing.T) {
+	successor := func(zoned bool, second, third time.Duration) base.NodeID {
+		c := newCluster(t, 3)
+		if zoned {
+			c = newCluster(t, 4)
+			c.nodes[0].Zone, c.nodes[3].Zone = "a", "a"
+		}
+		c.setAiling(false, 1)
+		c.nodes[1].Wait, c.nodes[2].Wait = second, third
+		c.ranges = []Range{{Descriptor: base.Descriptor{ID: base.MetaRange, Replicas: []base.Replica{{ID: 1}, {ID: 2}, {ID: 3}}}, Leader: 1, Want: 3}}
+		return Plan(Sets{}, c.liveness(), c.nodes, c.ranges)[0].Lead
+	}
+	for _, zoned := range []bool{false, true} {
+		must.Equal(t, "with noise alone", successor(zoned, time.Millisecond, 0), 2)
+		must.Equal(t, "with the second starving", successor(zoned, 3*time.Millisecond, time.Millisecond), 3)
+		must.Equal(t, "with the third starving", successor(zoned, time.Millisecond, 28*time.Millisecond), 2)
+		must.Equal(t, "with both starving", successor(zoned, 80*time.Millisecond, 28*time.Millisecond), 3)
+	}
 }

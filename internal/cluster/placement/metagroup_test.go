@@ -11,12 +11,13 @@ import (
 
 // settleMeta carries out the meta group's plans until one is empty.
 func (c *cluster) settleMeta(d base.Descriptor) base.Descriptor {
+	var handedTo base.NodeID
 	for range 20 {
 		r := Range{Descriptor: d, Want: MetaReplicas(c.nodes, setSize), MayTie: true}
 		for _, m := range d.Replicas {
 			if node := m.ID.Node(); c.nodes[node-1].Up && m.Learner {
 				r.Ready = append(r.Ready, node)
-			} else if c.nodes[node-1].Up && r.Leader == 0 {
+			} else if c.nodes[node-1].Up && (r.Leader == 0 || node == handedTo) {
 				r.Leader = node
 			}
 		}
@@ -25,6 +26,9 @@ func (c *cluster) settleMeta(d base.Descriptor) base.Descriptor {
 			return d
 		}
 		m := moves[0]
+		if m.Lead != 0 {
+			handedTo = m.Lead
+		}
 		if d.Tied { // the move ends it
 			m.Demote = d.Replicas[slices.IndexFunc(d.Replicas, func(member base.Replica) bool { return member.Leaving })].ID.Node()
 		}

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/quorum"
@@ -28,6 +29,8 @@ type Node struct {
 	Yields  bool // it should lead nothing
 	Slow    bool // it is far slower than the others
 	Ailing  bool // it is slow, and has stayed so without its leaderships
+	// Wait is what its stalls or its syncs cost a request, by its last report.
+	Wait time.Duration
 }
 
 // takes reports whether the node may be given more.
