@@ -101,7 +101,21 @@ So these rules were added:
 A move for balance also used to hand a range to the first node of its new set, even if that one was slow.
 
 **What stands in the way.** Each handover and change of members needs the starved nodes themselves. One took 2 to 7 s there, and 0.3 s once the load had left them. In three of four runs the second node was also marked 4 to 11 s after the first.
-We did not find why. A node whose heartbeats are late counts as down for a moment, and is then neither judged nor counted among those that may be slow.
+
+## Two starved nodes
+
+A model-run tester logged every review, on five nodes that shared four cores, with two stopped for 90 ms of every 100. With a sound meta leader and 3,000 row writes a second, the marks came 0.5 s apart. With the meta leader among the two, and 7,000, the log showed two causes.
+
+| Cause | The marks were apart by | Fix |
+|---|--:|---|
+| The meta leader marked itself, and handed over to the other starved node, whose mark was lost in the handover. That one had to take office and hear from all before it marked itself. | 5.9 s | A slow meta leader hands over to the voter whose last report has the shortest waits, in steps of 2 ms. |
+| A new meta leader heard last from the first slow node. Until then that one counted among the slow nodes but not among all, and two of four are too many. | 3.2 s, of which this was 1 s | It counts among both. |
+
+With both fixes, the marks were 1.6 and 1.4 s apart in two runs, and neither node led anything 4.6 and 3.3 s after the first mark. In all of these runs that were checked, no write was lost and every read was fresh. Thousands of writes were still refused as busy.
+
+**What is left.** A starved meta leader reviews and logs marks slowly, and each handover needs the starved node. In one run with only the first fix, beside a compiler, the marks were 3.8 s apart and the last range left 10 s after the first.
+`TestTwoStarvedNodesUnderLoadLeadNothingAfterTenSeconds` is marked for that. It depends on timing, and did not show the delay in its first two runs.
+Also, reviews come twice as often as heartbeats, so two reviews in a row can rest on one report.
 
 ## Load balancers and export nodes
 
