@@ -115,7 +115,7 @@ With both fixes, the marks were 1.6 and 1.4 s apart in two runs, and neither nod
 
 **What is left.** A starved meta leader reviews and logs marks slowly, and each handover needs the starved node. In one run with only the first fix, beside a compiler, the marks were 3.8 s apart and the last range left 10 s after the first.
 `TestTwoStarvedNodesUnderLoadLeadNothingAfterTenSeconds` is marked for that. It depends on timing, and did not show the delay in its first two runs.
-Also, reviews come twice as often as heartbeats, so two reviews in a row can rest on one report.
+The log also shows that a node's figures change about once a second, so two reviews in a row, half a second apart, can rest on the same ones.
 
 ## Load balancers and export nodes
 

@@ -80,7 +80,8 @@ func TestMarksThatComeAndGoCopyNothingWhileTheNodesKeepUp(t *testing.T) {
 		for i := range c.nodes {
 			c.nodes[i].Yields, c.nodes[i].Slow = false, false
 		}
-		if copies += c.settle(); copies > 0 {
+		copies += c.settle()
+		if copies > 0 {
 			t.Errorf("marks on node %d and the next cost %d copies", i+1, copies)
 		}
 	}
