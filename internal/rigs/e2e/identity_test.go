@@ -244,6 +244,8 @@ func TestAFolderFromBeforeAMoveSaysWhyItWaits(t *testing.T) {
 	r := newRig(t, 3)
 	n := r.Nodes()[1]
 	backup, listen := r.backUp(n), n.Addr
+	r.awaitWhole()
+	r.raiseBalances() // a restart alone may leave the log as it was, and the backup would then be the very log that moves
 	killNodes(r.Nodes()...)
 	readdress(r.Nodes()...)
 	r.revive()
