@@ -134,6 +134,16 @@ The two new builds differ only in how a damaged meta replica is salvaged. We lef
 These were the noisiest machines that we have had. We kept them, since changing machines until a night passes would prove nothing. The ratio to the old build is what carries over: its wait was 1.3 to 1.5 times as long, and its median read 2.1 to 3.7 times.
 We cannot tell how much of the gap to the earlier 39.8 s is the hosts', since that build did not run here. In three of the five nights the worst 30 s of reads began with the rush, so the exports may share the blame for those.
 
+The nights had 50 million rows of 256 bytes, 37,500 row writes and 32,000 reads a second, and 12 + 4 nodes.
+
+| Cost in the five nights | |
+|---|---|
+| Export nodes when nothing is exported | 0.6 to 0.7 of a core each |
+| Server CPU for each copy | 4.9 to 6.4 s; release 0.3 took 9.0 |
+| A partner's CPU for each GB of text | 1.5 to 1.7 s; release 0.3 took 2.5 |
+| Disk held, in all nodes | 0.3 GB of history, and 3.0 to 3.3 GB of cache |
+| Loading the table | 16 to 37 s; release 0.3 took 87 |
+
 ### The settlement night, with a zone killed
 
 `7d8f570` ran it on the same machines, and **it was the worst that we have measured.** No partner was in time, and the median wait was 174 s. All 1,184 slices were right. The 16 whole copies were unfinished at our limit of 300 s.

@@ -125,7 +125,7 @@ The three nights ran in this order on the same 31 machines of 4 cores, with 20 G
 
 **The limit is about 50 s, which is beyond the deadlines.** Slices and whole copies together cost about 15 CPU seconds a GB [on one machine](standing-copy.md), or 300 in all. Following the writes took 1.3 cores of each export node, which leaves 8 cores before the kill and 5.4 after it.
 
-**The new builds deliver a sixth to a third of release 0.5's bytes here, so for whole copies they are a regression.** The machines were busy, and with the wrong work. Following the live writes took 37 to 65% of the program's CPU on the export nodes in every profile, and half of that was reading old rows.
+**The new builds deliver a sixth to a third of release 0.5's bytes here, so for whole copies they are a regression.** The machines were busy, and with the wrong work. Following the live writes took 32 to 65% of the program's CPU on the export nodes in every profile, and half of that was reading old rows.
 With two observers on three nodes, each follows two thirds of all writes. Putting that off gains only 20 s, after which it competes with the partners at full speed.
 
 ### A wrong guess
@@ -147,3 +147,35 @@ These are the next things to try, in order. None has been tried.
 ## The wide night again
 
 Does a whole night gain what the minute-long runs did, and do the transactions commit now that replicas leave slow machines?
+
+`f3500235` ran the first night's command with seed 6303, once. **These were other machines, and quieter ones,** so the change in the wait is not the build's alone. The ratio to the limit allows for their network, but not for their hosts.
+
+| | `3411b207` | `f3500235` |
+|---|--:|--:|
+| The longest wait, s | 480 | **266** |
+| The limit, from bare TCP on the same machines | 179, at 3.73 GB/s | 145, at 4.62 GB/s |
+| The night over the limit | 2.7 times | **1.8 times** |
+| The export exists: half, 90%, the last, s | 2.2, 2.7, 2.8 | 1.3, 1.7, 1.8 |
+| The first byte has come | 3.9, 5.1, 5.9 | 1.6, 2.0, 2.2 |
+| The copy is verified | 463, 468, 480 | 219, 238, 266 |
+| Reads before the night: median and slowest 1%, ms | 16, 227 | 8.8, 49 |
+| Reads in it | 28, 313 | 9.7, 53 |
+| Transactions before the night | 115, refused | 51, 196 |
+| Transactions in it | 266, refused | 60, **717** |
+| Transactions committed | 90% | All |
+| Marks for slowness that were set | 23 | 5 |
+| Most that a host took from a storage node in the night | 63% | 15% |
+
+Every copy and read was right. The night was **void**, since its first baseline was uneven. Read p99 was 1.07 times the baseline's over the night and 1.91 in its worst 30 s, and write p99 was 3.7 times, where the gate allows 2.
+
+| Share of the cores' time until half had finished | Export nodes | Storage nodes | Partners |
+|---|--:|--:|--:|
+| Computing | 29% | 28% | 23% |
+| System calls | 19% | 13% | 4% |
+| The tunnel and the kernel | 29% | 25% | 17% |
+| Awaiting the disk | 1% | 2% | 0% |
+| Taken by the host | 13% | 5% | 10% |
+| Idle | 10% | 28% | 46% |
+
+The export nodes are now evenly busy, with 8 to 12% idle on each. Rendering takes 31% of their program's CPU, answering downloads 22%, and following the writes 13%.
+**The tail of 28 s is the partners' own.** The last eight ran on the two machines whose hosts took 34% and 22% of the CPU, and the export nodes were three quarters idle meanwhile.
