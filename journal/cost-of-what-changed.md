@@ -90,3 +90,7 @@ A partner that still waits when the zone dies gets 10 s more, so a slower night 
 That baseline had no stolen time, no exports and no fault, and its median write took 5.2 s, with 9.3 of the 12 storage cores busy. It began 10 s after the table was loaded.
 The disk is one suspect, since the second observers and the first standing copies add to what twelve nodes write to it just then. That is a guess, and it may be a regression.
 The export nodes also used 8.7 and 9.2 cores after the night, against 4.9 to 5.5 in release 0.5. The next runs should try `--observers 1` and a longer warm-up, and record the disk's waits.
+
+## Pinned nights with downloads
+
+Six nights are declared: seeds 9521, 9523 and 9525 in the default mix, and 9522, 9524 and 9526 with `--mix update=100`, in the order of their seeds.

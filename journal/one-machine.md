@@ -310,3 +310,7 @@ The longest wait was 124 s. Read p99 went from 2.7 to 7.8 ms, and write p99 rose
 |---|---|---|---|---|---|
 | `c4a97b01` | 4.5, 4.0, 3.8 | 22, 6.6, 3.0 | 29, 6.0, 14 | 16, 0.7, 6.5 | Void, void, failed |
 | `3d4643c` | 5.1, 5.1, 4.0 | 26, 35, 15 | 114, 111, 22 | 16, 19, 0.7 | Failed, void, failed |
+
+## Release 0.5 and the build after it
+
+The seeds are 9501 to 9503 for the reference night, and 9511 to 9513 for the narrow rows. They were named before the runs.
