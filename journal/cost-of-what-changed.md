@@ -64,7 +64,7 @@ The seeds were 91 to 93, and the narrow table has `--rows 500000 --width 240`. E
 | The wait for the copy, with the hold, s | 22.0, 28.9, 23.0 | 23.6, 22.2, 23.7 | 12.2, 12.9, 11.9 | 11.8, 12.4, 11.8 |
 
 Cold reads of wide rows are no slower, and nor are the exports, though their instants were only 8 s old and the governor paced them.
-**With narrow rows, the baseline's p99 was higher in all three pairs.** The host took more CPU time from the new build in two of them, so a quiet machine should check it.
+**With narrow rows, the baseline's p99 was higher in all three pairs.** The host took more CPU time from the new build in two of them, and [on a quiet machine it was not](one-machine.md#narrow-rows-are-no-slower).
 
 ## The settlement night
 
@@ -94,3 +94,25 @@ The export nodes also used 8.7 and 9.2 cores after the night, against 4.9 to 5.5
 ## Pinned nights with downloads
 
 Six nights are declared: seeds 9521, 9523 and 9525 in the default mix, and 9522, 9524 and 9526 with `--mix update=100`, in the order of their seeds.
+No night was to begin more than 21 minutes after the first, so the sixth did not run. The build was `f3500235`, on such a guest. Four partners held the instant for 120 s and then downloaded it.
+
+    scripts/pin-night ./tidemark --seed 9521 --warmup 40 --baseline 40 --hold 120 --after 10 --download -- --partners 4
+
+Every answer was right. Pairs are the baseline and the night, but for the work, whose second figure covers only the hold.
+
+| Mix | Seed | Read p99, ms | Ratios: night, 30 s, 5 s | Second baseline's, ms | Write p99, ms | Store KB | CPU µs | Download, s | Stolen, % | Verdict |
+|---|--:|---|---|--:|---|---|---|--:|---|---|
+| Default | 9521 | 3.0, 3.5 | 1.16, **1.67, 2.02** | 4.3 | 12, 14 | 0.29, 0.82 | 396, 408 | 12.7 | 0.1, 0.2 | Failed |
+| Whole rows | 9522 | 7.5, 10.3 | 1.38, **1.81, 1.77** | 7.9 | 33, 47 | 11.8, 12.0 | 564, 566 | 13.3 | 0.3, 0.1 | Void |
+| Default | 9523 | 4.8, 3.2 | 0.69, 0.78, 0.79 | 3.9 | 12, 13 | 0.28, 0.86 | 389, 427 | 11.4 | 0, 0.1 | Passed |
+| Whole rows | 9524 | 6.3, 9.6 | **1.52, 1.90, 1.71** | 7.5 | 35, 42 | 14.7, 13.1 | 540, 573 | 12.4 | 0, 0 | Failed |
+| Default | 9525 | 2.3, 4.5 | **1.95, 2.20, 2.56** | 5.4 | 10, 12 | 0.29, 0.81 | 353, 379 | 10.3 | 0, 0 | Failed |
+
+**One night of five passed, so the promise on reads is still not kept for such a table.** The host took almost nothing, so stolen CPU time is no excuse here. The night that passed had the slowest baseline of its mix.
+
+- **In the default mix, windows of 5 s move between about 2.5 to 3 ms and about 5 ms, with or without a pin.** Seed 9523 had the high level in its baseline, and 9525 in its warm-up and for half of its hold. The holds of 9521 and 9523 stayed at 2.6 to 4.1. We have not found what moves it.
+- **The downloads had the worst windows** in all three of those nights: 6.7, 4.5 and 6.3 ms. With seed 9521 they alone broke the gates of the night.
+- **With whole rows the pin adds nothing that we can see to the writing,** which is 12 to 15 KB with or without it. Read p99 climbs from 3 to 5 ms in the warm-up to 6 to 14 in the hold, and the storage nodes use 10 of their 12 cores. That fits compactions that fall behind, but we did not record them.
+- **The baselines were not steady.** In the default mix the nodes wrote 8.6 to 8.8 KB in all for a write in the baseline, and 1.6 in the hold, though the store's share rose. So something else, perhaps the log's first segments, was still being written after a warm-up of 40 s. The script's default is 70 s.
+
+One control night is declared, with seed 9525 and `--control --hold 130`.

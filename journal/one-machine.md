@@ -314,3 +314,33 @@ The longest wait was 124 s. Read p99 went from 2.7 to 7.8 ms, and write p99 rose
 ## Release 0.5 and the build after it
 
 The seeds are 9501 to 9503 for the reference night, and 9511 to 9513 for the narrow rows. They were named before the runs.
+Release 0.5 (`027a84c0`) and `7e99cbe4` took turns on a 32-core AMD EPYC guest that ran nothing else, with [the same command](#quicker-reads-and-pulls) and `--node-binary`.
+Both had the new bench and the new client, so only the nodes are compared. Every run is here, in its order, and every answer was right. Pairs are the baseline and the night.
+
+| Nodes | Seed | Longest and median wait, s | Read p50, ms | Read p99, ms | Read ratios: night, 30 s, 5 s | Write p99, ms | Storage cores | Server CPU s a copy | Stolen, % | Verdict |
+|---|--:|---|---|---|---|---|---|--:|---|---|
+| 0.5 | 9501 | 10.4, 9.6 | 0.83, 1.45 | 2.40, 9.41 | 4.19, 3.92, 4.05 | 11.8, 32.1 | 10.7, 10.0 | 0.12 | 0.4, 13.5 | Failed |
+| New | 9501 | 8.8, 7.9 | 0.72, 0.74 | 1.73, 1.91 | 1.18, 1.11, 1.14 | 9.5, 10.1 | 8.9, 9.8 | 0.56 | 0, 0 | Passed |
+| 0.5 | 9502 | 8.2, 7.4 | 0.72, 0.72 | 1.78, 1.78 | 1.06, 1.00, 1.09 | 9.5, 9.9 | 9.3, 9.0 | 0.18 | 0, 0 | Passed |
+| New | 9502 | 9.0, 8.2 | 0.74, 0.77 | 1.81, 2.11 | 1.22, 1.17, 1.26 | 9.6, 10.5 | 9.6, 10.2 | 0.50 | 0, 0.2 | Passed |
+| 0.5 | 9503 | 9.6, 8.9 | 0.76, 0.78 | 1.91, 2.48 | 1.50, 1.30, 1.93 | 10.0, 12.5 | 9.9, 10.0 | 0.28 | 0.1, 0.7 | Failed |
+| New | 9503 | 8.5, 7.8 | 0.78, 0.76 | 2.04, 2.05 | 1.10, 1.00, 0.92 | 10.2, 10.2 | 9.7, 9.8 | 0.34 | 0.2, 0.1 | Passed |
+
+**The target of 8 s is missed, and these runs show no gain in the wait.** The new build's lie within release 0.5's range, and the host spoiled the first of those. The quickest night was release 0.5's.
+The waits follow the partners' CPU, which was 1.56, 1.33, 1.27, 1.37, 1.38 and 1.28 s a GB in that order, with one client. A copy was 119 MB on the wire in all.
+
+**The nodes' CPU for a copy was higher in all three pairs.** That figure is a small difference of two large ones, and release 0.5's baselines used more than its second baselines, which lowers it. So its size is uncertain, and we did not look for a cause.
+The export nodes used 1.9 to 2.0 cores in the night against 1.7 to 1.9, and 0.42 to 0.47 after it against 0.24 to 0.28. The second observers probably explain that.
+
+### Narrow rows are no slower
+
+[Three noisy pairs](cost-of-what-changed.md#cold-reads-narrow-rows-and-old-instants) had given the new build the higher baseline p99. That load ran again after each night above, on four cores, with `--control 2s --baseline 15s --after 2s` and the stores' files dropped from the kernel's cache every second. The host took no CPU time.
+
+| Baseline | Release 0.5 | New |
+|---|---|---|
+| Read p50, ms | 0.59, 0.53, 0.56 | 0.50, 0.53, 0.52 |
+| Read p99, ms | 1.91, 1.66, 1.83 | 1.68, 1.75, 1.69 |
+| Write p99, ms | 7.4, 6.4, 7.0 | 6.3, 6.7, 6.2 |
+| Storage cores | 1.94, 1.81, 1.88 | 1.81, 1.84, 1.81 |
+
+The loss did not come back, here or in the reference nights' baselines, so we changed nothing.
