@@ -115,4 +115,4 @@ Every answer was right. Pairs are the baseline and the night, but for the work, 
 - **With whole rows the pin adds nothing that we can see to the writing,** which is 12 to 15 KB with or without it. Read p99 climbs from 3 to 5 ms in the warm-up to 6 to 14 in the hold, and the storage nodes use 10 of their 12 cores. That fits compactions that fall behind, but we did not record them.
 - **The baselines were not steady.** In the default mix the nodes wrote 8.6 to 8.8 KB in all for a write in the baseline, and 1.6 in the hold, though the store's share rose. So something else, perhaps the log's first segments, was still being written after a warm-up of 40 s. The script's default is 70 s.
 
-One control night is declared, with seed 9525 and `--control --hold 130`.
+Two control nights are declared, with `--control --hold 130` and seeds 9525 and 9524.
