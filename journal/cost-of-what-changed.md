@@ -112,7 +112,15 @@ Every answer was right. Pairs are the baseline and the night, but for the work, 
 
 - **In the default mix, windows of 5 s move between about 2.5 to 3 ms and about 5 ms, with or without a pin.** Seed 9523 had the high level in its baseline, and 9525 in its warm-up and for half of its hold. The holds of 9521 and 9523 stayed at 2.6 to 4.1. We have not found what moves it.
 - **The downloads had the worst windows** in all three of those nights: 6.7, 4.5 and 6.3 ms. With seed 9521 they alone broke the gates of the night.
-- **With whole rows the pin adds nothing that we can see to the writing,** which is 12 to 15 KB with or without it. Read p99 climbs from 3 to 5 ms in the warm-up to 6 to 14 in the hold, and the storage nodes use 10 of their 12 cores. That fits compactions that fall behind, but we did not record them.
+- **With whole rows the pin adds nothing that we can see to the writing,** which is 12 to 15 KB with or without it. Read p99 climbs from 3 to 5 ms in the warm-up to 6 to 14 in the hold, and the storage nodes use 10 of their 12 cores. We took that for compactions that fall behind anyway, but the control below speaks against it.
 - **The baselines were not steady.** In the default mix the nodes wrote 8.6 to 8.8 KB in all for a write in the baseline, and 1.6 in the hold, though the store's share rose. So something else, perhaps the log's first segments, was still being written after a warm-up of 40 s. The script's default is 70 s.
 
-Two control nights are declared, with `--control --hold 130` and seeds 9525 and 9524.
+Two control nights, declared after those, ran on another such guest with `--control --hold 130`. They took the seeds of each mix's worst night, and held no instant.
+
+| Mix | Seed | Read p99, ms | Ratios: night, 30 s, 5 s | Second baseline's, ms | Write p99, ms | Store KB | CPU µs | Stolen, % | Verdict |
+|---|--:|---|---|--:|---|---|---|---|---|
+| Default | 9525 | 2.4, 3.0 | 1.25, **1.57, 1.89** | 3.7 | 10, 11 | 0.29, 0.41 | 335, 353 | 0, 0 | Void |
+| Whole rows | 9524 | 7.5, 7.0 | 0.93, 0.99, 0.79 | 6.3 | 37, 35 | 13.8, 14.7 | 557, 546 | 0.1, 0 | Void |
+
+**The default mix misses the gates with no pin at all.** Its reads drift up while patches settle in more levels, so after this warm-up the nights cannot separate the pin's cost from the drift.
+**With whole rows the control is flat, so there the pin and its downloads probably do cost the 1.4 to 1.5 times.** Each is one night. The next should warm up for several minutes, and record each window's compactions and reads of files.
