@@ -179,3 +179,26 @@ Every copy and read was right. The night was **void**, since its first baseline 
 
 The export nodes are now evenly busy, with 8 to 12% idle on each. Rendering takes 31% of their program's CPU, answering downloads 22%, and following the writes 13%.
 **The tail of 28 s is the partners' own.** The last eight ran on the two machines whose hosts took 34% and 22% of the CPU, and the export nodes were three quarters idle meanwhile.
+
+## One write for each row, and a node killed
+
+The same build then ran once more on those machines, on a new table, with `--warmup 45s --seed 6304 --slow 1335s --expect-losses 1`. A further partner took 22 minutes, in which 50 million row writes were offered.
+A storage node was killed 102 s into the night, and started again 20 s later.
+
+**Every promise but that on latency was kept.** All 41 copies were right, through 410 dropped links, and so were 50 million reads. No write was lost, 99.6% of the transactions committed, and the cleanup took 2.7 s.
+The longest wait was 238 s, or 1.6 times the limit, and the median 211 s. History peaked at 21 GB in all nodes together.
+
+| Median and slowest 1%, ms | Before the night | In it | After it, the slowest 1% |
+|---|--:|--:|--:|
+| Point read | 9.3, 44 | 11.7, **153** | 39 |
+| Transaction | 49, 117 | 67, **6,849** | 157 |
+
+The night was void, since both baselines were uneven, but its latencies are far beyond the gates. They came in stretches, and did not grow with the history: in the last 100 s, read p99 was 32 to 53 ms in nearly every window.
+
+| Seconds into the night | What happened | What the hosts took |
+|---|---|---|
+| 390 to 420 | Reads took seconds, or were not sent. | 64% of one storage node, and 35 to 59% of three of the load's machines |
+| 580 to 655 | Over 1% of the writes were refused. | 44% and 22% of two storage nodes, and 30 to 42% of three of the load's machines |
+| 940 to 985 | The same | **Under 20% of every storage node and every machine of the load** |
+
+So the hosts may explain the first two, and **nothing yet explains the third.** We took no profile then. The hottest range is the first place to look.
