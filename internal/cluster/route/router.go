@@ -15,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/delays"
 	"github.com/quarrytide/tidemark/internal/system/lanes"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -106,8 +107,14 @@ func (r *Router) pick(c *call) base.NodeID {
 func (r *Router) ask(node base.NodeID, c *call, done func(response)) {
 	began := time.Now()
 	learn := func(resp response) {
-		if c.begins && resp.Status == answered && r.OnRound != nil {
-			r.OnRound(node, c.rangeID, time.Since(began))
+		if c.begins {
+			took := time.Since(began)
+			r.host.Delays.Note(delays.Prepare, took, node, c.rangeID)
+			if resp.Status == answered && r.OnRound != nil {
+				r.OnRound(node, c.rangeID, took)
+			}
+		} else if c.Action == actPreview {
+			r.host.Delays.Note(delays.Show, time.Since(began), node, c.rangeID)
 		}
 		if resp.Hint != nil {
 			r.Map.Update(*resp.Hint)

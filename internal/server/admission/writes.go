@@ -72,6 +72,8 @@ type lane struct {
 type Turn struct {
 	// Waited is how long before its admission the transaction first came to this node.
 	Waited time.Duration
+	// WaitedFor is the leader, or the crowded range, that had no room for it. It is set even if the transaction is refused.
+	WaitedFor Target
 
 	writes         *Writes
 	id             uint64
@@ -216,7 +218,7 @@ func (w *Writes) arrive(t *Turn, late time.Duration) *lane {
 		t.start(now)
 		return nil
 	}
-	t.decided, t.excused = make(chan error, 1), l.excused
+	t.decided, t.excused, t.WaitedFor = make(chan error, 1), l.excused, l.Target
 	l.silenced = l.silenced && len(l.queue) > 0
 	l.queue = slices.Insert(l.queue, sort.Search(len(l.queue), func(i int) bool { return l.queue[i].began > t.began }), t)
 	if late > MaxTurnWait {

@@ -26,6 +26,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/replica/observer"
 	"github.com/quarrytide/tidemark/internal/storage/store"
+	"github.com/quarrytide/tidemark/internal/system/delays"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -60,6 +61,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 	}
 	m := &member{syncs: monitoring.NewSyncs(n.metrics)}
 	network, nudged := raftnet.New(n.book, n.governor), make(chan struct{}, 1)
+	delayed := delays.New(n.Logger)
 	var others []base.NodeID
 	for _, other := range meta.StorageNode.Among(id.Members) {
 		if other.ID != id.Node && !other.Lost {
@@ -73,8 +75,12 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 		Forked: n.damage.NoteFork, InheritedTrust: n.inheritedTrust, Doubted: n.inquiry.Doubts, Alone: n.housekeeper.NoteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.damage.Fail, PaceCopy: network.PaceCopy,
 		Waiting: txnlink.NewInquirer(n.life, n.meta).NoteWaiter,
 		LooksUp: ranges.Recalls, Version: n.transport.Version, Gate: machines.Gate(n.Release, n.transport.Version),
-		Restart: n.damage.RestartForBadBlock, Down: n.book.Down,
-		Synced: func(d time.Duration) { n.governor.Observe(governor.Sync, d); m.syncs.Observe(d) },
+		Restart: n.damage.RestartForBadBlock, Down: n.book.Down, Delays: delayed,
+		Synced: func(d time.Duration) {
+			n.governor.Observe(governor.Sync, d)
+			m.syncs.Observe(d)
+			delayed.Note(delays.Sync, d, 0, 0)
+		},
 	})
 	if err != nil {
 		n.damage.Fail(err)
@@ -83,7 +89,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 	m.router = route.New(&n.ranges, m.host, n.book)
 	m.writes = admission.NewWrites()
 	m.router.OnRound, m.router.Workers = m.writes.Answered, wait.NewWorkers(n.life)
-	m.link = txnlink.New(n.life, txnlink.Config{Router: m.router, Meta: n.meta, Catalog: n.catalog, Directory: n.directory, Clock: n.clock, Metrics: n.metrics})
+	m.link = txnlink.New(n.life, txnlink.Config{Router: m.router, Meta: n.meta, Catalog: n.catalog, Directory: n.directory, Clock: n.clock, Metrics: n.metrics, Delays: delayed})
 	m.coordinator = txn.NewCoordinator(id.Node, m.link)
 	m.keeper = upkeep.New(upkeep.Config{
 		Role: n.folder.Role(), Host: m.host, Coordinator: m.coordinator, Ranges: &n.ranges, Book: n.book, Transport: n.transport,
@@ -96,7 +102,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 	m.feed, m.scrubber = m.keeper.Feed(), n.damage.NewScrubber(m.host)
 	m.rows = rows.New(rows.Config{
 		Directory: n.directory, Clock: n.clock, Book: n.book, Ranges: &n.ranges, Router: m.router,
-		Link: m.link, Coordinator: m.coordinator, Writes: m.writes, Governor: n.governor, Feed: m.feed,
+		Link: m.link, Coordinator: m.coordinator, Writes: m.writes, Governor: n.governor, Feed: m.feed, Delays: delayed,
 	})
 	m.splitter = split.New(split.Config{Cluster: m.link, Ranges: &n.ranges, Meta: n.meta, Directory: n.directory, Memory: n.Memory.Scale})
 	m.footprint = footprint.New(footprint.Config{Role: n.folder.Role(), Dir: n.Dir, Machine: n.Cores, Governor: n.governor})

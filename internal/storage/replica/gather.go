@@ -89,7 +89,7 @@ func (g *group) proposeGathered() {
 	g.inboxMu.Lock()
 	defer g.inboxMu.Unlock()
 	for i, done := range dones {
-		g.pending[binary.BigEndian.Uint64(entries[i].Data)] = proposal{term, done}
+		g.pending[binary.BigEndian.Uint64(entries[i].Data)] = proposal{term, g.stepper.now, done}
 	}
 }
 

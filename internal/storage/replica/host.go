@@ -41,6 +41,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
 	"github.com/quarrytide/tidemark/internal/system/combiner"
+	"github.com/quarrytide/tidemark/internal/system/delays"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 	"github.com/quarrytide/tidemark/internal/system/wait"
@@ -113,6 +114,8 @@ type Config struct {
 	Alone func()
 	// PaceCopy, if set, takes the place of [Network.Pace] for the snapshots of members.
 	PaceCopy func(ctx context.Context, c Copy, bytes int) error
+	// Delays, if set, is told of the slow steps of the commands that this node proposes.
+	Delays *delays.Log
 	// Synced, if set, is told how long each write to the log took.
 	Synced func(time.Duration)
 	// Forked, if set, is told when a leader has contradicted a committed entry here. That replica is then never replaced or removed. It must not block.

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/server/admission"
+	"github.com/quarrytide/tidemark/internal/system/delays"
 )
 
 const (
@@ -47,6 +48,7 @@ func (s *Service) Commit(client context.Context, req txn.Request) (base.Timestam
 	}
 	arrived, dated := time.Now(), req.Expires.Add(-base.RequestLifetime)
 	turn, err := s.cfg.Writes.Enter(client, identify(req), s.cfg.Clock.Now().Sub(dated), s.targetsOf(req))
+	s.cfg.Delays.Note(delays.Admission, time.Since(arrived), turn.WaitedFor.Leader, turn.WaitedFor.Range)
 	if err != nil {
 		if client.Err() == nil {
 			s.cfg.Governor.Refused()
@@ -69,6 +71,7 @@ func (s *Service) Commit(client context.Context, req txn.Request) (base.Timestam
 	req.Waited = turn.Waited
 	req.LockWait = max(answerTime-time.Since(arrived), leastLockWait)
 	ts, err := s.cfg.Coordinator.Commit(ctx, req)
+	s.cfg.Delays.Note(delays.Transaction, time.Since(arrived), 0, 0)
 	code := base.CodeOf(err)
 	turn.Leave(err == nil || code == base.ConditionFailed || code == base.Overflow || code == base.TooLarge)
 	if code == base.ConditionFailed || code == base.Overflow {

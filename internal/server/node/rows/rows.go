@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/server/node/txnlink"
 	"github.com/quarrytide/tidemark/internal/storage/replica/observer"
+	"github.com/quarrytide/tidemark/internal/system/delays"
 )
 
 // Config is the parts of a member that a [Service] works with.
@@ -24,6 +25,7 @@ type Config struct {
 	Coordinator *txn.Coordinator
 	Writes      *admission.Writes
 	Governor    *governor.Governor
+	Delays      *delays.Log
 	Feed        *observer.Feed // nil on a storage node
 }
 

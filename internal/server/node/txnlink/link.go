@@ -16,6 +16,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/clustertime"
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/system/delays"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -27,6 +28,7 @@ type Config struct {
 	Directory *directory.Directory
 	Clock     *clustertime.Clock
 	Metrics   prometheus.Registerer
+	Delays    *delays.Log
 }
 
 // Link is a member's [txn.Cluster] and [txn.Leaders].

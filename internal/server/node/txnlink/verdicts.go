@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
+	"github.com/quarrytide/tidemark/internal/system/delays"
 )
 
 // Catalog implements [txn.Cluster].
@@ -25,7 +26,9 @@ func (l *Link) AskVerdict(ctx context.Context, request meta.VerdictRequest) (met
 		if err == nil && verdict.TS == 0 {
 			_ = l.cfg.Directory.CatchUpTo(ctx, l.cfg.Meta.Revoked()) // without that, the next attempt is aborted too
 		}
-		l.steps.decide.Observe(time.Since(began).Seconds())
+		took := time.Since(began)
+		l.steps.decide.Observe(took.Seconds())
+		l.cfg.Delays.Note(delays.Decide, took, 0, 0)
 	}
 	return verdict, repeated, err
 }
