@@ -5,13 +5,12 @@ package observer
 import (
 	"context"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
@@ -89,9 +88,12 @@ type Feed struct {
 	host      Host
 	directory Directory
 	logger    *slog.Logger
-	steps     *workqueue.Queue[func()] // run by that goroutine, which owns the next five fields
+	allTurns  int64
+	turns     *semaphore.Weighted      // for applying
+	steps     *workqueue.Queue[func()] // run by that goroutine, which owns the next six fields
 
 	room      Room
+	yielding  bool // to partners
 	observers map[Replica]*tracked
 	sources   map[base.NodeID]*source
 	seeder    seeder
@@ -103,9 +105,11 @@ type Feed struct {
 // tracked is what a feed knows of one observer.
 type tracked struct {
 	Replica
-	backlog   backlog     // while it is fetching, only the fetch may use this
+	backlog   backlog     // while it is busy, only the fetch or the applying may use this
 	source    base.NodeID // zero if no voter is alive, or there is no room
-	fetching  bool
+	busy      bool
+	hurry     func()        // unless it is nil, lets it apply without a turn
+	behind    bool          // its source had more entries than it gave
 	currentAt time.Duration // it has applied all that its source had by then
 	misses    int           // answers that were of no use; each moves it on to the next voter, for fallbackTime
 	missedAt  time.Duration
@@ -127,7 +131,8 @@ type source struct {
 
 // StartFeed starts a feed, which runs until its host closes.
 func StartFeed(host Host, directory Directory, logger *slog.Logger) *Feed {
-	f := &Feed{host: host, directory: directory, logger: logger, steps: workqueue.New[func()](), sources: map[base.NodeID]*source{}}
+	f := &Feed{host: host, directory: directory, logger: logger, allTurns: allTurns(), steps: workqueue.New[func()](), sources: map[base.NodeID]*source{}}
+	f.turns = semaphore.NewWeighted(f.allTurns)
 	f.delay.at = host.Now()
 	f.seeder.init(f)
 	host.Go(f.run)
@@ -151,7 +156,7 @@ func (f *Feed) CatchUp(ctx context.Context, key base.Key) bool {
 				f.syncObservers()
 			}
 			if o := f.observers[r]; o != nil && o.source != 0 {
-				o.waiters = append(o.waiters, c)
+				o.await(c)
 			} else {
 				close(c.done)
 			}
@@ -179,12 +184,13 @@ func (f *Feed) run() {
 			f.room = f.directory.Room()
 			f.syncObservers()
 			f.seeder.look()
-			f.delay.advance(f.host.Now(), f.directory.PartnersWait())
+			f.yielding = f.directory.PartnersWait()
+			f.delay.advance(f.host.Now(), f.yielding)
 		case <-f.steps.Ready():
-			steps = f.steps.Take(steps)
-			for _, step := range steps {
-				step()
-			}
+		}
+		steps = f.steps.Take(steps)
+		for _, step := range steps {
+			step()
 		}
 		f.fetchWhatIsDue()
 	}
@@ -209,6 +215,13 @@ func (f *Feed) syncObservers() {
 	}
 	f.observers = observers
 	f.lag.Store(int64(lag))
+}
+
+func (o *tracked) await(c catchUp) {
+	o.waiters = append(o.waiters, c)
+	if o.hurry != nil {
+		o.hurry()
+	}
 }
 
 // release ends the calls of CatchUp that were made by some time.
@@ -243,18 +256,18 @@ func (f *Feed) fetchWhatIsDue() {
 	bySource := map[base.NodeID][]*tracked{}
 	for _, o := range f.observers { // in no order, so that each gets its turn when an answer has no room for all
 		switch {
-		case o.fetching:
+		case o.busy:
 		case o.source != 0:
 			bySource[o.source] = append(bySource[o.source], o)
 		case !o.backlog.isEmpty() && f.room != NoRoom: // it may be all that is left of its range
-			f.startApplying(o)
+			f.apply(o, allowance{}, func() {}, false)
 		}
 	}
 	for node, observers := range bySource {
 		if f.sources[node] == nil {
 			f.sources[node] = &source{}
 		}
-		awaited := slices.ContainsFunc(observers, func(o *tracked) bool { return len(o.waiters) > 0 })
+		awaited := slices.ContainsFunc(observers, func(o *tracked) bool { return o.behind || len(o.waiters) > 0 })
 		// The ticks are not exactly FetchEvery apart, so whatever is due before the middle of the next wait goes now.
 		if s := f.sources[node]; !s.fetching && (awaited || s.dueAt < now+FetchEvery/2) {
 			f.startFetch(node, s, observers)
@@ -265,44 +278,43 @@ func (f *Feed) fetchWhatIsDue() {
 func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 	s.fetching = true
 	began := f.host.Now()
-	allowances := make([]allowance, len(observers))
-	for i, o := range observers {
-		o.fetching, allowances[i] = true, f.allowanceFor(o, began)
+	for _, o := range observers {
+		o.busy, o.behind = true, false
 	}
 	f.host.Go(func() {
-		before := progressOf(observers)
 		answers, err := f.fetch(node, observers, began)
-		apply(observers, allowances)
-		gained := progressOf(observers) > before
 		f.steps.Push(func() {
 			s.fetching, s.dueAt = false, began+FetchEvery
 			if err == nil && len(answers) == 0 {
 				s.dueAt = began + IdleFetchEvery
 			}
+			gained := false
+			for _, answer := range answers {
+				gained = gained || len(answer.Entries) > 0
+			}
 			for _, o := range observers {
-				o.fetching = false
-				switch answer := answers[o.Descriptor().ID]; {
-				case err != nil || answer != nil && answer.Kind != wire.Tail:
-					f.miss(o, answer != nil && answer.Kind == wire.TooOld)
-				case answer != nil && answer.Commit > o.backlog.lastIndex() && !gained: // it is being removed, and asking again would bring the same answer
-					f.miss(o, false)
-				case answer != nil && answer.Commit > o.backlog.lastIndex():
-					s.dueAt, o.tooOld = began, 0
-				default:
-					o.hasAll(began, answer != nil && len(answer.Entries) > 0)
-				}
+				f.takeAnswer(o, answers[o.Descriptor().ID], err != nil, gained, began)
 			}
 		})
 	})
 }
 
-// startApplying empties the backlog of an observer that has nobody to fetch from.
-func (f *Feed) startApplying(o *tracked) {
-	o.fetching = true
-	f.host.Go(func() {
-		o.backlog.applyDownTo(allowance{})
-		f.steps.Push(func() { o.fetching = false })
-	})
+// takeAnswer applies what is due, and then decides whom the observer asks next. gained says that some observer got entries from the same fetch.
+func (f *Feed) takeAnswer(o *tracked, answer *wire.Message, failed, gained bool, began time.Duration) {
+	fetched := o.backlog.lastIndex()
+	lacks := func() bool { return answer != nil && answer.Commit > o.backlog.lastIndex() }
+	f.apply(o, f.allowanceFor(o, began), func() {
+		switch {
+		case failed || answer != nil && answer.Kind != wire.Tail:
+			f.miss(o, answer != nil && answer.Kind == wire.TooOld)
+		case lacks() && (!gained || o.backlog.lastIndex() < fetched): // it is being removed, and asking again would bring the same answer
+			f.miss(o, false)
+		case lacks():
+			o.behind, o.tooOld = true, 0
+		default:
+			o.hasAll(began, answer != nil && len(answer.Entries) > 0)
+		}
+	}, lacks())
 }
 
 // allowanceFor says what an observer may leave unapplied. A range that has split off fetches nothing until the split is applied,
@@ -312,13 +324,6 @@ func (f *Feed) allowanceFor(o *tracked, now time.Duration) allowance {
 		return allowance{}
 	}
 	return allowance{after: now - f.delay.length, bytes: min(maxBacklogBytes, maxBacklogsBytes/len(f.observers))}
-}
-
-func progressOf(observers []*tracked) (sum uint64) {
-	for _, o := range observers {
-		sum += o.backlog.lastIndex()
-	}
-	return sum
 }
 
 // hasAll notes that the source had no further entries at some time. Unless the source gave entries, that
@@ -357,18 +362,6 @@ func (f *Feed) fetch(node base.NodeID, observers []*tracked, now time.Duration) 
 	return answers, err
 }
 
-// apply brings each observer's backlog within its allowance.
-func apply(observers []*tracked, allowances []allowance) {
-	var workers errgroup.Group
-	workers.SetLimit(2 * runtime.GOMAXPROCS(0)) // some may be waiting for the disk
-	for i, o := range observers {
-		if o.backlog.exceeds(allowances[i]) {
-			workers.Go(func() error { o.backlog.applyDownTo(allowances[i]); return nil })
-		}
-	}
-	_ = workers.Wait()
-}
-
 // miss moves an observer on to the next voter. Once it has been told that it is
 // too old as many times as there are voters, it is deleted, to be seeded again.
 func (f *Feed) miss(o *tracked, tooOld bool) {
@@ -383,7 +376,7 @@ func (f *Feed) miss(o *tracked, tooOld bool) {
 	o.tooOld++
 	if o.tooOld >= len(f.liveVoters(o.Descriptor().Span.Start)) {
 		f.logger.Info("an observer has fallen too far behind, and will be seeded again", "range", o.Descriptor().ID)
-		o.fetching = true // for good
+		o.busy = true // for good
 		f.host.Go(o.Remove)
 	}
 }

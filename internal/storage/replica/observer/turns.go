@@ -1,0 +1,50 @@
+package observer
+
+import (
+	"context"
+	"runtime"
+)
+
+// A node's observers take turns to apply. When dozens did so at once, they queued for the locks of the store's cache, and the scans
+// for partners queued with them. An observer that a scan is waiting for needs no turn.
+
+// allTurns is twice the cores, since some may be waiting for the disk.
+func allTurns() int64 { return 2 * int64(runtime.GOMAXPROCS(0)) }
+
+// turnsWhileYielding is how many of those an observer takes while partners wait, which leaves the partners half of the cores.
+const turnsWhileYielding = 4
+
+// apply brings an observer's backlog within its allowance. The feed's goroutine then calls done, at its next tick unless it is needed soon.
+func (f *Feed) apply(o *tracked, a allowance, done func(), soon bool) {
+	if !o.backlog.exceeds(a) {
+		o.busy = false
+		done()
+		return
+	}
+	turns := int64(1)
+	if f.yielding {
+		turns = min(turnsWhileYielding, f.allTurns)
+	}
+	patient, hurry := context.WithCancel(context.Background())
+	o.busy, o.hurry = true, hurry
+	if len(o.waiters) > 0 {
+		hurry()
+	}
+	f.host.Go(func() {
+		defer hurry()
+		if f.turns.Acquire(patient, turns) == nil {
+			defer f.turns.Release(turns)
+		}
+		if f.host.Context().Err() != nil {
+			return
+		}
+		o.backlog.applyDownTo(a)
+		f.steps.PushQuietly(func() {
+			o.busy, o.hurry = false, nil
+			done()
+		})
+		if soon || patient.Err() != nil {
+			f.steps.Wake()
+		}
+	})
+}
