@@ -92,3 +92,13 @@ These are [not shown to be forced](../forced-losses.md#c-a-late-witness). In eac
    By our reading, nodes of 0.4 would serve on beside the stopped ones. They also do not report what they have made up for, so two disks that went back in turn could stop a sound cluster. Nor does it help if the images start release 0.4 itself, or if the witness's log has no names.
 
 Nothing was built for the other two cases, or for finding strays by a broadcast.
+
+### One rule for all three
+
+We looked for one, and built none. This is reasoning from the code, and it does not show that any case is forced.
+
+| Rule | What it would end | Why not |
+|---|---|---|
+| A store that must be kept stops the cluster until a vouch. | All three, since each store is already kept. | A store is also kept when nothing was lost, as when its log is damaged and the two other voters have restarted. A power cut and one bad block would then stop a sound cluster. So could a stranger's store that has lost its names. |
+| Every range keeps for good the index at which each term began, and a returning store's applied term and index must be among them. | The second and third, since that evidence is stored with the rows. | A cluster that has gone back uses the same terms again, so terms would have to skip as marks do. It is a new format for every range, to be carried through splits and deletions, and images of version 4 would still lack it. |
+| No waiver is ever dropped. | The third. | Every report carries all of them, so a node that restarts every 5 s would add about 3 MB a day to each. A file of gaps that only its own node reads would do, but is one more case. |
