@@ -21,6 +21,10 @@ Its parts stay staged in every case, so the other shards, or a run with the flag
 **What is left.** The first night in a new folder exits with 0, and so does every night of a job that makes a new folder each time. It cannot be told from the first shard of a shared folder, which must succeed.
 It prints the flag's name and writes no `manifest.json`, so `verify` fails. A shared folder that loses its very first night fails once without need, and so may one whose shards ended together on a table of one part that then grows.
 
+**That exit code could still mislead a reader.** The table's folder was there and empty. DuckDB and polars refuse that, but pyarrow's `read_table` and `dataset` gave a table of no rows, so `pull && load` loaded nothing and succeeded.
+A first pull without shards left the same folder while it ran, or if it failed. Now **a table's folder has the barrier until it has a copy,** which the rule for exchanges already required of any other folder that is not one whole copy.
+A run raises it before it stages its parts, so whichever run completes the copy removes it. Not making the folder would have missed those that users make, such as mount points. `TestAFoldersFirstShardShowsReadersNoPartOfATable` requires it.
+
 **Test.** `TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome`. Two cases have their earlier expectation of a failure back, two more now expect one, and three are new.
 
 **Cost.** One empty file for each shard that waits.

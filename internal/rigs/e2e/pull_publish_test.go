@@ -110,7 +110,7 @@ func TestShardsReplaceAWholeCopyOnlyOnceAllHaveCome(t *testing.T) {
 	const functions = `key=$(tidemark public-key)
 		shard() { tidemark pull ledger -o lake/ --format parquet --snapshot $1 --shard $2 $3 $4; }
 		fails() { if shard "$@" 2> said; then exit 1; fi; grep 'not up to date.*--own-folder' said; }
-		shows_nothing() { test -z "$(find lake -name '*.parquet' -o -name manifest.json)"; }
+		shows_nothing() { test "$(find lake -name '*.parquet' -o -name manifest.json)" = lake/ledger/incomplete.parquet; }
 		holds() { tidemark verify lake/ --public-key $key $2; grep -q $1 lake/manifest.json; }
 		`
 	for name, script := range map[string]string{
@@ -161,12 +161,14 @@ func TestAFoldersFirstShardShowsReadersNoPartOfATable(t *testing.T) {
 	t.Parallel()
 	f, dir := newPullFixture(t, smallParts), t.TempDir()
 	takeSnapshotOf(t, f.client, "ledger", "monday")
-	shown := func(shard string) int {
+	shown := func(shard string) []string {
 		mustRun(t, f.shell(t, dir, "tidemark pull ledger -o lake/ --format parquet --snapshot monday --shard "+shard))
-		return len(must.Get(filepath.Glob(filepath.Join(dir, "lake/ledger/*.parquet"))))
+		return must.Get(filepath.Glob(filepath.Join(dir, "lake/ledger/*.parquet")))
 	}
-	if first, all := shown("1/2"), shown("2/2"); first != 0 || all < 2 {
-		t.Errorf("a reader found %d of %d parts", first, all)
+	// pyarrow takes an empty folder for a table without rows.
+	bar := filepath.Join(dir, "lake/ledger/incomplete.parquet")
+	if first, all := shown("1/2"), shown("2/2"); len(first) != 1 || first[0] != bar || len(all) < 2 || all[0] == bar {
+		t.Errorf("a reader found %v, and then %v", first, all)
 	}
 }
 

@@ -10,7 +10,8 @@ package pull
 // A part's name holds its instant, so a reader that listed the old names finds them missing, and never gets new rows under them.
 //
 // Wherever files that end with ".parquet" are not one whole copy, a barrier lies among them: a file with that ending which no reader accepts.
-// So a search of all subfolders fails while there is a second folder. A folder that cannot be exchanged is changed in place behind a barrier.
+// So does it in a table's folder that has yet to get a copy, since some readers take an empty folder for an empty table.
+// A search of all subfolders fails while there is a second folder. A folder that cannot be exchanged is changed in place behind a barrier.
 
 import (
 	"errors"
@@ -25,7 +26,7 @@ import (
 const (
 	barrierName = "incomplete.parquet" // it sorts before the parts
 	// The barrier has some text, since readers skip empty files.
-	barrierText = "tidemark pull is replacing this table's parts. If it has stopped, run it again.\n"
+	barrierText = "tidemark pull has yet to put all of this table's parts here. If it has stopped, run it again, for every shard.\n"
 )
 
 func raiseBarrier(dir string) error {
@@ -35,6 +36,15 @@ func raiseBarrier(dir string) error {
 		return err
 	}
 	return errors.Join(writeAll(f, []byte(barrierText)), durable.Sync(f), f.Close(), durable.SyncFolder(dir))
+}
+
+// barIfEmpty raises the barrier in a folder that has no parts. It comes before a run stages its own, so whichever run completes the copy takes it away.
+func (f partsFolder) barIfEmpty() error {
+	shown, err := f.shown()
+	if err != nil || len(shown) > 0 {
+		return err
+	}
+	return raiseBarrier(f.path)
 }
 
 // The second folder is two levels below the staging folder, so that neither it nor its barrier is found by FOLDER/*/*.parquet.

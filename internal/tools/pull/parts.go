@@ -28,6 +28,9 @@ func describePart(p client.Part) client.ManifestPart {
 // fetchParts stages the parts that the folder lacks.
 func (f *folderRun) fetchParts(ctx context.Context, table *run, q *queued) (ready, error) {
 	r, export := &partsRun{run: table, folder: f.partsOf(table.Request)}, q.latest()
+	if err := r.folder.barIfEmpty(); err != nil {
+		return ready{}, err
+	}
 	// A shard that is late leaves alone what the others have staged of a later instant.
 	if err := r.folder.sweep(func(name string) bool {
 		return instantOfPart(name) < export.SnapshotTS || instantOfPart(name) > export.SnapshotTS && r.Shard.N <= 1
