@@ -19,7 +19,7 @@ That proof is the only thing that correctness rests on. The base, the comparison
 | Whose table it is | A `regclass` in `_tidemark_tables` | A name would claim a table that someone made later. An OID does not outlast a dump, and a comment is the partner's. |
 | Long names | Cut by the server | A hash would keep two apart, but queries could not use the real name. |
 
-**What PostgreSQL does not allow.** Its catalog has no snapshots. A transaction that began before a change of columns, and had not yet touched the table, sees old rows under new columns. `LOCK` before the first query prevents that, and the week's reader does so.
+**What PostgreSQL does not allow.** Its catalog has no snapshots. So a new table or column [has a working name](bugs/older-transaction-sees-new-table.md) until older snapshots have ended.
 `ADD COLUMN` also keeps readers out until the commit. The lock is asked for with a limit that starts at 0.5 s and doubles, since new readers queue behind a lock that waits. The lock against writers is taken first and without a limit, because autovacuum gives way only after `deadlock_timeout`.
 
 **Column identity.** An export does not name its columns' places. But columns are added only at the end, so one that is out of order or has another type is new. A last column that is dropped and added again with its type looks the same, and only gets its new values.

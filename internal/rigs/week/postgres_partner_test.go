@@ -3,7 +3,6 @@ package week
 import (
 	"testing"
 
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -41,20 +40,4 @@ func TestPostgreSQLKeepsWhatIsThePartnersWhenAllRowsAreReplaced(t *testing.T) {
 	must.Equal(t, "the rows", d.sql(all), want)
 	d.says(0, "", "--adopt")
 	must.Equal(t, "the rows under another key", d.sql("SELECT id, mine FROM accounts"), "1|new")
-}
-
-func TestAnOlderTransactionSeesOneInstantWhenATableIsAdded(t *testing.T) {
-	d := newDatabase(newRig(t, 1, 40), "")
-	d.says(0, "", "accounts")
-	older, sum := d.connect(), "SELECT sum(balance * id) FROM accounts"
-	monday := d.sqlOn(older, "BEGIN ISOLATION LEVEL REPEATABLE READ;"+sum)
-	d.trade()
-	d.says(0, "")
-	known.Bug(t, "older-transaction-sees-new-table", func() error {
-		entries, err := query(t.Context(), older, "TABLE entries")
-		if err == nil && d.sqlOn(older, sum) == monday && d.sql(sum) != monday {
-			return known.Broken("it read %d of tonight's entries beside last night's accounts", len(entries)-1)
-		}
-		return nil
-	})
 }

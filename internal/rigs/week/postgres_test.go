@@ -2,12 +2,14 @@ package week
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/rigs/pgserver"
@@ -88,13 +90,15 @@ func (d *database) args() []string { return []string{d.url} }
 
 func (d *database) check(t *testing.T) {
 	must.Equal(t, "the working files", d.shell("ls -A .cache/tidemark"), "")
+	must.Equal(t, "the working names", d.sql(workingNames), "0")
 	must.Equal(t, "the instants", d.sql("SELECT count(DISTINCT snapshot_ts) FROM _tidemark_tables"), "1")
 	must.Equal(t, "the tables without a key", d.sql("SELECT name FROM _tidemark_tables WHERE relation NOT IN (SELECT indrelid FROM pg_index WHERE indisprimary)"), "")
 }
 
-// read locks the tables before it takes its snapshot, as the manual says, since PostgreSQL shows every snapshot the newest columns.
+// read locks the tables before it takes its snapshot, since PostgreSQL shows every snapshot the newest columns.
+// It also reads what still has a working name, which must be of the same instant.
 func (d *database) read(ctx context.Context) (view, error) {
-	const list = "SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND tablename !~ '^_tidemark' ORDER BY 1"
+	const list = "SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND tablename NOT IN ('_tidemark_sync', '_tidemark_tables') ORDER BY 1"
 	defer func() { _, _ = query(ctx, d.reader, "ROLLBACK") }()
 	tables, err := query(ctx, d.reader, list)
 	if err != nil {
@@ -104,18 +108,23 @@ func (d *database) read(ctx context.Context) (view, error) {
 	for _, name := range tables[1:] {
 		begin += "LOCK " + name[0] + " IN ACCESS SHARE MODE;"
 	}
-	if again, err := query(ctx, d.reader, begin+list); err != nil {
-		return nil, err
-	} else if len(again) != len(tables) {
+	again, err := query(ctx, d.reader, begin+list)
+	refusal, _ := errors.AsType[*pgconn.PgError](err)
+	if renamed := refusal != nil && refusal.Code == "42P01" && strings.Contains(refusal.Message, "_tidemark_new_"); renamed || err == nil && len(again) != len(tables) {
 		_, _ = query(ctx, d.reader, "ROLLBACK") // the next query fails too
 		return d.read(ctx)
+	} else if err != nil {
+		return nil, err
 	}
 	for _, name := range tables[1:] {
 		lines, err := query(ctx, d.reader, "TABLE "+name[0]+" ORDER BY id")
 		if err != nil {
 			return nil, err
 		}
-		v[name[0]] = memoBeforeTier(lines)
+		for i, column := range lines[0] {
+			lines[0][i] = workingPrefix.ReplaceAllString(column, "")
+		}
+		v[workingPrefix.ReplaceAllString(name[0], "")] = memoBeforeTier(lines)
 	}
 	return v, nil
 }
@@ -136,6 +145,7 @@ func (d *database) holds(want view) {
 	if got := must.Get(d.read(d.t.Context())); !got.equal(want) {
 		d.t.Fatalf("the database has\n%vin the place of\n%v", got, want)
 	}
+	must.Equal(d.t, "the working names", d.sqlOn(d.reader, workingNames), "0")
 }
 
 // says runs a sync that must end with some exit code, and print some words, or nothing if there are none.

@@ -117,6 +117,8 @@ func (r *run) updateInTime(ctx context.Context) error {
 	switch {
 	case err == nil || timed.Err() == nil || ctx.Err() != nil:
 		return err
+	case errors.Is(err, ErrUnfinished), errors.Is(r.obstacle, ErrUnfinished):
+		return fmt.Errorf("%w: %w", ErrDeadline, ErrUnfinished)
 	case errors.Is(r.obstacle, ErrTooOld):
 		return fmt.Errorf("by the deadline, %w", r.obstacle)
 	case r.obstacle != nil:

@@ -38,6 +38,8 @@ var (
 	ErrUnfit = errors.New("the target cannot take the copy")
 	// ErrUnreachable says that the target may answer later.
 	ErrUnreachable = errors.New("the target cannot be reached")
+	// ErrUnfinished comes with another error, and says that the target has the new rows all the same.
+	ErrUnfinished = errors.New("the new rows are in place, but the new tables and columns lack their names until the next run")
 	// ErrInUse says that another sync has the target open.
 	ErrInUse = errors.New("another tidemark sync is writing the target")
 )

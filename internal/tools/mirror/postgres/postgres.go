@@ -8,6 +8,7 @@
 //
 // So whatever has happened since step 1, only the export is committed. The same transaction records the copy, which tells a run
 // that lost the answer to its commit what became of it. No table is ever truncated or rewritten, since an older snapshot would see it empty.
+// New tables and columns get their names in a second transaction: see names.go.
 package postgres
 
 import (
@@ -62,6 +63,9 @@ func (t *Target) Open(ctx context.Context) (_ mirror.Copy, memo mirror.Memo, err
 	}
 	if err == nil {
 		err = t.claimWorkDir()
+	}
+	if err == nil {
+		err = t.showNew(ctx)
 	}
 	if err != nil {
 		return mirror.Copy{}, memo, errors.Join(t.explain(err), t.Close())

@@ -21,21 +21,6 @@ const (
 
 // publish changes all tables in one transaction.
 func (t *Target) publish(ctx context.Context, c mirror.Copy, works []*work) error {
-	err := t.begin(ctx, works)
-	if err == nil {
-		err = t.change(ctx, c, works)
-	}
-	if err != nil {
-		_ = t.exec(ctx, "ROLLBACK") // it fails only if the connection has ended, which does the same
-		return err
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commitTimeout) // a deadline now would leave the outcome unknown
-	defer cancel()
-	return t.exec(ctx, "COMMIT")
-}
-
-// begin opens a transaction that keeps other writers out of all tables, and readers out of those whose columns change.
-func (t *Target) begin(ctx context.Context, works []*work) error {
 	var written, reshaped []string
 	for _, w := range works {
 		if w.found != nil {
@@ -45,6 +30,26 @@ func (t *Target) begin(ctx context.Context, works []*work) error {
 			reshaped = append(reshaped, w.relation)
 		}
 	}
+	err := t.begin(ctx, written, reshaped)
+	if err == nil {
+		err = t.change(ctx, c, works)
+	}
+	return t.end(ctx, err)
+}
+
+// end commits the open transaction, unless its work has failed.
+func (t *Target) end(ctx context.Context, err error) error {
+	if err != nil {
+		_ = t.exec(ctx, "ROLLBACK") // it fails only if the connection has ended, which does the same
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commitTimeout) // a deadline now would leave the outcome unknown
+	defer cancel()
+	return t.exec(ctx, "COMMIT")
+}
+
+// begin opens a transaction that keeps other writers out of some tables, and readers out of those whose columns change.
+func (t *Target) begin(ctx context.Context, written, reshaped []string) error {
 	for patience := firstLockWait; ; patience = min(2*patience, longestLockWait) {
 		err := t.exec(ctx, "BEGIN; SET CONSTRAINTS ALL DEFERRED;"+lock(written, "SHARE ROW EXCLUSIVE"))
 		if err != nil || len(reshaped) == 0 {
@@ -99,7 +104,10 @@ func (t *Target) change(ctx context.Context, c mirror.Copy, works []*work) error
 			}
 		}
 	}
-	return t.record(ctx, c, plans)
+	if err := t.record(ctx, c, plans); err != nil {
+		return err
+	}
+	return t.hideNew(ctx, plans)
 }
 
 func (t *Target) makeRoom(ctx context.Context, w *work) error {

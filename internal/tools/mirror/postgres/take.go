@@ -100,7 +100,7 @@ func (t *Target) try(ctx context.Context, order *mirror.Order, afresh map[string
 		}
 	}
 	t.held = order.Copy
-	return nil
+	return t.showNew(ctx)
 }
 
 func inTable(p *plan, err error) error {
