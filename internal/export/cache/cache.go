@@ -16,6 +16,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -44,6 +45,7 @@ type Cache struct {
 	turns        turns
 	mostEntries  int
 	mostKeptOpen int32
+	closed       atomic.Bool
 
 	mu      sync.Mutex
 	pieces  map[piece.ID][]*Entry // by instant
@@ -291,7 +293,9 @@ func (c *Cache) remove(files []*cacheFile) {
 		if err := os.Remove(file.path); err != nil && !errors.Is(err, os.ErrNotExist) {
 			c.log.Warn("cannot remove a piece from the export cache", "error", err)
 		}
-		wait.YieldThread() // an export's end frees gigabytes
+		if !c.closed.Load() { // until then there are requests to give way to, and an export's end frees gigabytes
+			wait.YieldThread()
+		}
 	}
 }
 
@@ -307,6 +311,7 @@ func (c *Cache) Clear() { c.Retain(func(Info) bool { return false }) }
 
 // Close empties the cache, and keeps fetches that are still in flight from adding to it.
 func (c *Cache) Close() {
+	c.closed.Store(true)
 	c.mu.Lock()
 	c.limit = 0
 	c.mu.Unlock()

@@ -107,8 +107,6 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := n.assemble(); err != nil {
 		return err
 	}
-	defer n.transport.Close()
-	defer n.exports.Close()
 	n.startPace()
 
 	public := n.transport.Listen(cfg.Listener)
@@ -124,7 +122,7 @@ func Run(ctx context.Context, cfg Config) error {
 	n.acceptForwarded(handler)
 	server := listener.NewServer(api.InCluster(handler, n.clusterNamer()), cfg.Logger, listener.ConnectionLimit(), cfg.Memory.Scale)
 	go func() { _ = server.Serve(listener.WithHalfClose(public)) }() // it ends only when it is closed
-	defer server.Close()
+	defer n.close(server)
 
 	m, err := n.becomeMemberUnlessStopped(ctx)
 	if ctx.Err() != nil {

@@ -16,9 +16,11 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
+// Each step of stopping has a limit, so that together they take less than the 10 s that service managers often allow.
 const (
 	handOverTime = 3 * time.Second
 	drainTime    = 2 * time.Second
+	closeTime    = time.Second
 )
 
 // stop hands the node's work to others, within a bounded time.
@@ -44,6 +46,15 @@ func (n *node) stop(m *member, handler api.Handler, server *http.Server) {
 		m.host.SaveMarks() // an observer's rows must not be later than those
 		m.host.Checkpoint()
 		n.lastWords.LeaveFarewell(m.host, witnesses)
+	})
+}
+
+// close tidies up. The end of the process frees whatever that has no time for, and the next start empties the cache.
+func (n *node) close(server *http.Server) {
+	wait.AtMost(closeTime, func() {
+		_ = server.Close() // nothing can be done about a connection that fails to close
+		n.exports.Close()
+		_ = n.transport.Close()
 	})
 }
 
