@@ -80,3 +80,12 @@ search:
 	}
 	return 0, nil, errors.New("found no free ports on the loopback interface")
 }
+
+// SparePorts reserves a dozen ports of the loopback interface for a server that runs beside a cluster.
+func SparePorts() (ports []int, release func(), _ error) {
+	first, r, err := findPorts(0)
+	for i := range r {
+		ports = append(ports, first+portsPerNode*i)
+	}
+	return ports, r.release, err
+}
