@@ -202,3 +202,7 @@ The night was void, since both baselines were uneven, but its latencies are far 
 | 940 to 985 | The same | **Under 20% of every storage node and every machine of the load** |
 
 So the hosts may explain the first two, and **nothing yet explains the third.** We took no profile then. The hottest range is the first place to look.
+
+## Where a delayed request waits
+
+Nodes now log which step of a request took over 200 ms, at which node and range. In the wide night on machines, which steps make the stretches of slow writes? One machine has no hosts that take a node's cores for half a minute, and no price for a packet.
