@@ -31,6 +31,8 @@ type BackupTable struct {
 	Rows       int64 `json:"rows"`
 	// Bytes is the length of its NDJSON. Soon after a change of columns it is only an estimate.
 	Bytes int64 `json:"bytes"`
+	// Checksum is that of its NDJSON. It is empty while Bytes is an estimate.
+	Checksum string `json:"checksum,omitempty"`
 }
 
 // Settings are what a restore brings into a new cluster besides the tables.

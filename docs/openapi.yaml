@@ -532,29 +532,65 @@ paths:
                 snapshot: {type: string}
                 lease_s: {type: number, minimum: 1, default: 28800}
       responses:
+        "200": {$ref: "#/components/responses/Backup"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listBackups
+      summary: List the continuous backups (admin)
+      responses:
         "200":
-          description: The tables as they were at the instant, and the settings.
+          description: The backups, and an id of the cluster that no restore hands on.
           content:
             application/json:
               schema:
                 type: object
-                additionalProperties: false
-                required: [snapshot, snapshot_ts, settings]
+                required: [cluster, backups]
                 properties:
-                  snapshot: {type: string}
-                  snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
-                  snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
-                  tables:
-                    type: array
-                    items:
-                      type: object
-                      additionalProperties: false
-                      required: [definition, rows, bytes]
-                      properties:
-                        definition: {$ref: "#/components/schemas/Table"}
-                        rows: {$ref: "#/components/schemas/Count"}
-                        bytes: {type: integer, format: int64, description: Of NDJSON. Soon after a change of columns it is only an estimate.}
-                  settings: {$ref: "#/components/schemas/Settings"}
+                  cluster: {type: string}
+                  backups: {type: array, items: {$ref: "#/components/schemas/ContinuousBackup"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backups/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: advanceBackup
+      summary: Record a continuous backup's progress, and move it on to a round (admin)
+      description: >-
+        It ends the snapshots of all rounds but this one and keep_round. It is 409 condition_failed if the backup is in a later round. It needs cluster version 6.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ContinuousBackup"}}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteBackup
+      summary: Forget a continuous backup that has stopped, and end its snapshots and exports (admin)
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/backups/{id}/rounds:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: beginRound
+      summary: Take the snapshot of a continuous backup's present round (admin)
+      description: >-
+        The settings are those of the instant. The snapshot is not listed, and no partner can use it. It and its exports leave no record when they end,
+        and lose a table that is deleted. It is 409 condition_failed if the backup is in another round, or a table has been deleted since the instant.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [round]
+              properties:
+                round: {type: integer, format: int64, minimum: 1}
+                lease_s: {type: number, minimum: 1, default: 28800}
+      responses:
+        "200": {$ref: "#/components/responses/Backup"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/restores:
@@ -1355,6 +1391,30 @@ components:
       schema: {type: string, pattern: "^[0-9]+$"}
 
   responses:
+    Backup:
+      description: The tables as they were at the instant, and the settings.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [snapshot, snapshot_ts, settings]
+            properties:
+              snapshot: {type: string}
+              snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
+              snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
+              tables:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [definition, rows, bytes]
+                  properties:
+                    definition: {$ref: "#/components/schemas/Table"}
+                    rows: {$ref: "#/components/schemas/Count"}
+                    bytes: {type: integer, format: int64, description: Of NDJSON. Soon after a change of columns it is only an estimate.}
+                    checksum: {type: string, description: Of that NDJSON. It is left out while bytes is an estimate.}
+              settings: {$ref: "#/components/schemas/Settings"}
     Pieces:
       description: Consecutive pieces. There are none only at the end of the file.
       content:
@@ -1466,6 +1526,17 @@ components:
                   due_in_s: {type: number, description: "When a schedule will take the snapshot that an export asked for, if it will."}
 
   schemas:
+    ContinuousBackup:
+      type: object
+      additionalProperties: false
+      required: [location, interval_s, round]
+      properties:
+        id: {type: string, description: Only in lists.}
+        location: {type: string, maxLength: 1024}
+        interval_s: {type: number, minimum: 1}
+        round: {type: integer, format: int64, minimum: 1}
+        keep_round: {type: integer, format: int64, description: Only in requests. The round of the last instant that is stored.}
+        covered_at: {type: string, format: date-time, description: That instant.}
     Timestamp: {type: string, pattern: "^[0-9]+$", description: An unsigned 64-bit integer.}
     Count: {type: integer, format: int64, minimum: 0}
     Checksum: {type: string, pattern: "^[0-9a-f]{16}$", description: The sum of the lines' CRC-32s modulo 2^64.}

@@ -144,7 +144,8 @@ func (a *attempt) arm() error {
 }
 
 func (a *attempt) cut() error {
-	result, err := a.propose(a.ctx, &meta.Command{Cut: a.ts})
+	forRound := slices.ContainsFunc(a.taken, func(w *pinRequest) bool { return w.claim.TakesRound() })
+	result, err := a.propose(a.ctx, &meta.Command{Cut: a.ts, KeepSettings: forRound})
 	if result.Err != nil {
 		return errPassed
 	}

@@ -2665,8 +2665,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -2759,6 +2759,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Polled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
+	}
+	if z.SettingsAt == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3011,6 +3015,19 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Polled[za0007].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Polled", za0007)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "SettingsAt"
+			o = append(o, 0xaa, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73, 0x41, 0x74)
+			if z.SettingsAt == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.SettingsAt.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "SettingsAt")
 					return
 				}
 			}
@@ -3405,6 +3422,23 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "SettingsAt":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.SettingsAt = nil
+			} else {
+				if z.SettingsAt == nil {
+					z.SettingsAt = new(base.Timestamp)
+				}
+				bts, err = z.SettingsAt.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SettingsAt")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3507,6 +3541,12 @@ func (z *Request) Msgsize() (s int) {
 	for za0007 := range z.Polled {
 		s += z.Polled[za0007].Msgsize()
 	}
+	s += 11
+	if z.SettingsAt == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.SettingsAt.Msgsize()
+	}
 	return
 }
 
@@ -3514,8 +3554,8 @@ func (z *Request) Msgsize() (s int) {
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Elsewhere == false {
 		zb0001Len--
@@ -3560,6 +3600,10 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Drops == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.Settings == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3724,6 +3768,19 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Drops.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Drops")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "Settings"
+			o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+			if z.Settings == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Settings.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Settings")
 					return
 				}
 			}
@@ -3978,6 +4035,23 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Settings":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Settings = nil
+			} else {
+				if z.Settings == nil {
+					z.Settings = new(meta.Settings)
+				}
+				bts, err = z.Settings.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settings")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4039,6 +4113,12 @@ func (z *Response) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Drops.Msgsize()
+	}
+	s += 9
+	if z.Settings == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Settings.Msgsize()
 	}
 	return
 }

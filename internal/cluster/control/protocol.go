@@ -46,6 +46,8 @@ type Request struct {
 	DropsAt *base.Timestamp `msg:",omitempty" since:"5"`
 	// Polled is those of Exports about which the node asks only to tell their state.
 	Polled []meta.ExportID `msg:",omitempty" since:"5"`
+	// SettingsAt asks for the settings of the instant of a backup's round.
+	SettingsAt *base.Timestamp `msg:",omitempty" since:"6"`
 }
 
 // SectionsOf asks for a page of the sections of one table at one pin, or for those of a recipe's measurement there.
@@ -101,6 +103,7 @@ type Response struct {
 	Findings   *ranges.Findings   `msg:",omitempty"`
 	Recovery   *recovery.Report   `msg:",omitempty"`
 	Drops      *meta.Drops        `msg:",omitempty" since:"5"`
+	Settings   *meta.Settings     `msg:",omitempty" since:"6"`
 }
 
 // Heartbeat is what a node tells the meta leader, a few times a second.

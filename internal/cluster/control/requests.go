@@ -94,6 +94,8 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Deliveries = l.deliveries(*req.Deliveries)
 	case req.DropsAt != nil:
 		l.inspect(func(m *meta.Machine) { resp.Drops = new(m.DropsAt(*req.DropsAt)) })
+	case req.SettingsAt != nil:
+		l.inspect(func(m *meta.Machine) { resp.Settings = m.SettingsAt(*req.SettingsAt) })
 	case req.Sections != nil:
 		resp.Sections = l.sections(req.Sections)
 	case req.Parts != nil:

@@ -53,6 +53,8 @@ type Catalog struct {
 
 	Successors   []Successor `msg:",omitempty" since:"6"`
 	LastFounding uint64      `msg:",omitempty" since:"6"` // see [base.Founding]
+
+	Backups []Backup `msg:",omitempty" since:"6"`
 }
 
 // Node is a member of the cluster.
@@ -149,6 +151,8 @@ type Pin struct {
 	TS     base.Timestamp
 	Ready  bool // every range has reported its totals
 	Tables []PinnedTable
+	// HasSettings says that the store has its [Settings].
+	HasSettings bool `msg:",omitempty" since:"6"`
 }
 
 // PinnedTable is one table's part of a pin.

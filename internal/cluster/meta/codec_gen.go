@@ -342,6 +342,71 @@ func (z *AddPart) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AdvanceBackup) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Backup"
+	o = append(o, 0x82, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+	o, err = z.Backup.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Backup")
+		return
+	}
+	// string "Keep"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x65, 0x70)
+	o = msgp.AppendUint64(o, z.Keep)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AdvanceBackup) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Backup":
+			bts, err = z.Backup.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backup")
+				return
+			}
+		case "Keep":
+			z.Keep, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keep")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AdvanceBackup) Msgsize() (s int) {
+	s = 1 + 7 + z.Backup.Msgsize() + 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *AlterTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -611,6 +676,103 @@ func (z *Backlog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Backlog) Msgsize() (s int) {
 	s = 1 + 9 + msgp.IntSize + 6 + msgp.Int64Size + 5 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Backup) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 6
+	// string "ID"
+	o = append(o, 0x86, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, z.ID)
+	// string "Location"
+	o = append(o, 0xa8, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.Location)
+	// string "Interval"
+	o = append(o, 0xa8, 0x49, 0x6e, 0x74, 0x65, 0x72, 0x76, 0x61, 0x6c)
+	o = msgp.AppendDuration(o, z.Interval)
+	// string "Round"
+	o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+	o = msgp.AppendUint64(o, z.Round)
+	// string "Covered"
+	o = append(o, 0xa7, 0x43, 0x6f, 0x76, 0x65, 0x72, 0x65, 0x64)
+	o = msgp.AppendTime(o, z.Covered)
+	// string "Since"
+	o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+	o = msgp.AppendTime(o, z.Since)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Backup) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Location":
+			z.Location, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Location")
+				return
+			}
+		case "Interval":
+			z.Interval, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Interval")
+				return
+			}
+		case "Round":
+			z.Round, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Round")
+				return
+			}
+		case "Covered":
+			z.Covered, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Covered")
+				return
+			}
+		case "Since":
+			z.Since, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Since")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Backup) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 9 + msgp.StringPrefixSize + len(z.Location) + 9 + msgp.DurationSize + 6 + msgp.Uint64Size + 8 + msgp.TimeSize + 6 + msgp.TimeSize
 	return
 }
 
@@ -1261,8 +1423,8 @@ func (z Budget) Msgsize() (s int) {
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.Loads == nil {
 		zb0001Len--
@@ -1311,6 +1473,10 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.LastFounding == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
+	}
+	if z.Backups == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1566,6 +1732,18 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "LastFounding"
 			o = append(o, 0xac, 0x4c, 0x61, 0x73, 0x74, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 			o = msgp.AppendUint64(o, z.LastFounding)
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Backups"
+			o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Backups)))
+			for za0016 := range z.Backups {
+				o, err = z.Backups[za0016].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Backups", za0016)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -2011,6 +2189,25 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastFounding")
 				return
 			}
+		case "Backups":
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backups")
+				return
+			}
+			if cap(z.Backups) >= int(zb0020) {
+				z.Backups = (z.Backups)[:zb0020]
+			} else {
+				z.Backups = make([]Backup, zb0020)
+			}
+			for za0016 := range z.Backups {
+				bts, err = z.Backups[za0016].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Backups", za0016)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2091,7 +2288,10 @@ func (z *Catalog) Msgsize() (s int) {
 	for za0015 := range z.Successors {
 		s += 1 + 6 + z.Successors[za0015].Range.Msgsize() + 9 + z.Successors[za0015].Revision.Msgsize() + 8 + z.Successors[za0015].Remains.Msgsize()
 	}
-	s += 13 + msgp.Uint64Size
+	s += 13 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	for za0016 := range z.Backups {
+		s += z.Backups[za0016].Msgsize()
+	}
 	return
 }
 
@@ -2502,8 +2702,8 @@ func (z *ColumnHistory) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(72)
-	var zb0001Mask [2]uint64 /* 72 bits */
+	zb0001Len := uint32(75)
+	var zb0001Mask [2]uint64 /* 75 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -2740,6 +2940,18 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Tie == 0 {
 		zb0001Len--
 		zb0001Mask[1] |= 0x80
+	}
+	if z.AdvanceBackup == nil {
+		zb0001Len--
+		zb0001Mask[1] |= 0x100
+	}
+	if z.DeleteBackup == "" {
+		zb0001Len--
+		zb0001Mask[1] |= 0x200
+	}
+	if z.KeepSettings == false {
+		zb0001Len--
+		zb0001Mask[1] |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3528,6 +3740,35 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Tie"
 			o = append(o, 0xa3, 0x54, 0x69, 0x65)
 			o = msgp.AppendUint32(o, z.Tie)
+		}
+		if (zb0001Mask[1] & 0x100) == 0 { // if not omitted
+			// string "AdvanceBackup"
+			o = append(o, 0xad, 0x41, 0x64, 0x76, 0x61, 0x6e, 0x63, 0x65, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+			if z.AdvanceBackup == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Backup"
+				o = append(o, 0x82, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+				o, err = z.AdvanceBackup.Backup.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "AdvanceBackup", "Backup")
+					return
+				}
+				// string "Keep"
+				o = append(o, 0xa4, 0x4b, 0x65, 0x65, 0x70)
+				o = msgp.AppendUint64(o, z.AdvanceBackup.Keep)
+			}
+		}
+		if (zb0001Mask[1] & 0x200) == 0 { // if not omitted
+			// string "DeleteBackup"
+			o = append(o, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+			o = msgp.AppendString(o, z.DeleteBackup)
+		}
+		if (zb0001Mask[1] & 0x400) == 0 { // if not omitted
+			// string "KeepSettings"
+			o = append(o, 0xac, 0x4b, 0x65, 0x65, 0x70, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+			o = msgp.AppendBool(o, z.KeepSettings)
 		}
 	}
 	return
@@ -4821,6 +5062,64 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Tie")
 				return
 			}
+		case "AdvanceBackup":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.AdvanceBackup = nil
+			} else {
+				if z.AdvanceBackup == nil {
+					z.AdvanceBackup = new(AdvanceBackup)
+				}
+				var zb0029 uint32
+				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AdvanceBackup")
+					return
+				}
+				for zb0029 > 0 {
+					zb0029--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "AdvanceBackup")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Backup":
+						bts, err = z.AdvanceBackup.Backup.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AdvanceBackup", "Backup")
+							return
+						}
+					case "Keep":
+						z.AdvanceBackup.Keep, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AdvanceBackup", "Keep")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AdvanceBackup")
+							return
+						}
+					}
+				}
+			}
+		case "DeleteBackup":
+			z.DeleteBackup, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeleteBackup")
+				return
+			}
+		case "KeepSettings":
+			z.KeepSettings, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeepSettings")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5069,7 +5368,13 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Retiring.Msgsize()
 	}
-	s += 4 + msgp.Uint32Size
+	s += 4 + msgp.Uint32Size + 14
+	if z.AdvanceBackup == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 7 + z.AdvanceBackup.Backup.Msgsize() + 5 + msgp.Uint64Size
+	}
+	s += 13 + msgp.StringPrefixSize + len(z.DeleteBackup) + 13 + msgp.BoolSize
 	return
 }
 
@@ -13427,25 +13732,43 @@ func (z *PartsReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "TS"
-	o = append(o, 0x83, 0xa2, 0x54, 0x53)
-	o, err = z.TS.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "TS")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.HasSettings == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Ready"
-	o = append(o, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
-	o = msgp.AppendBool(o, z.Ready)
-	// string "Tables"
-	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
-	for za0001 := range z.Tables {
-		o, err = z.Tables[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "TS"
+		o = append(o, 0xa2, 0x54, 0x53)
+		o, err = z.TS.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Tables", za0001)
+			err = msgp.WrapError(err, "TS")
 			return
+		}
+		// string "Ready"
+		o = append(o, 0xa5, 0x52, 0x65, 0x61, 0x64, 0x79)
+		o = msgp.AppendBool(o, z.Ready)
+		// string "Tables"
+		o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+		for za0001 := range z.Tables {
+			o, err = z.Tables[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables", za0001)
+				return
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "HasSettings"
+			o = append(o, 0xab, 0x48, 0x61, 0x73, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+			o = msgp.AppendBool(o, z.HasSettings)
 		}
 	}
 	return
@@ -13500,6 +13823,12 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "HasSettings":
+			z.HasSettings, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasSettings")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13518,6 +13847,7 @@ func (z *Pin) Msgsize() (s int) {
 	for za0001 := range z.Tables {
 		s += z.Tables[za0001].Msgsize()
 	}
+	s += 12 + msgp.BoolSize
 	return
 }
 
@@ -16570,6 +16900,147 @@ func (z *Sent) Msgsize() (s int) {
 		s += z.Via[za0001].Msgsize()
 	}
 	s += 5 + msgp.DurationSize + 9 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Tables"
+	o = append(o, 0x83, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+	for za0001 := range z.Tables {
+		o, err = z.Tables[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tables", za0001)
+			return
+		}
+	}
+	// string "Keys"
+	o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0002 := range z.Keys {
+		o, err = z.Keys[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0002)
+			return
+		}
+	}
+	// string "Schedules"
+	o = append(o, 0xa9, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Schedules)))
+	for za0003 := range z.Schedules {
+		o, err = z.Schedules[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Schedules", za0003)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Tables":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables")
+				return
+			}
+			if cap(z.Tables) >= int(zb0002) {
+				z.Tables = (z.Tables)[:zb0002]
+			} else {
+				z.Tables = make([]base.TableID, zb0002)
+			}
+			for za0001 := range z.Tables {
+				bts, err = z.Tables[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tables", za0001)
+					return
+				}
+			}
+		case "Keys":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
+			if cap(z.Keys) >= int(zb0003) {
+				z.Keys = (z.Keys)[:zb0003]
+			} else {
+				z.Keys = make([]Key, zb0003)
+			}
+			for za0002 := range z.Keys {
+				bts, err = z.Keys[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", za0002)
+					return
+				}
+			}
+		case "Schedules":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Schedules")
+				return
+			}
+			if cap(z.Schedules) >= int(zb0004) {
+				z.Schedules = (z.Schedules)[:zb0004]
+			} else {
+				z.Schedules = make([]Schedule, zb0004)
+			}
+			for za0003 := range z.Schedules {
+				bts, err = z.Schedules[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Schedules", za0003)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Settings) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Tables {
+		s += z.Tables[za0001].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Keys {
+		s += z.Keys[za0002].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0003 := range z.Schedules {
+		s += z.Schedules[za0003].Msgsize()
+	}
 	return
 }
 

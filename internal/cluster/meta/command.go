@@ -116,6 +116,10 @@ type Command struct {
 	Retiring *Retiring `msg:",omitempty" since:"6"`
 	// Tie names a generation of the meta group, whose joint change is to be kept up. It goes by itself.
 	Tie uint32 `msg:",omitempty" since:"6"`
+
+	AdvanceBackup *AdvanceBackup `msg:",omitempty" since:"6"`
+	DeleteBackup  string         `msg:",omitempty" since:"6"`
+	KeepSettings  bool           `msg:",omitempty" since:"6"` // goes with Cut: see [Settings]
 }
 
 // FinishPin records what the ranges reported of an instant, and who will use it.

@@ -14,7 +14,7 @@ import (
 // Every node is sent the whole catalog whenever more than progress changes.
 const recentlyEnded = 64
 
-// Export finds any export that ever existed.
+// Export finds any export that ever existed, but for those of a continuous backup that have ended.
 func (m *Machine) Export(id ExportID) (Export, bool) {
 	if e, ok := m.Granted(id); ok && e.ID == id {
 		return e, true
@@ -251,7 +251,7 @@ func (m *Machine) endExports(reason base.EndReason, match func(Export) bool) {
 		return
 	}
 	// Ended exports move to the end of the list, so that they stand in the order in which they ended.
-	var ended []Export
+	var ended, recorded []Export
 	rest := m.Catalog.Exports[:0]
 	for _, e := range m.Catalog.Exports {
 		if !ending(e) {
@@ -259,17 +259,24 @@ func (m *Machine) endExports(reason base.EndReason, match func(Export) bool) {
 			continue
 		}
 		e.Ended = reason
-		m.recordDelivery(&e)
-		if e.Recipe != nil {
-			e.Recipe = &Recipe{ID: e.Recipe.ID}
+		if !IsRound(e.Snapshot) {
+			m.recordEnded(&e)
+			recorded = append(recorded, e)
 		}
-		m.store.Set(endedExportSpace+e.ID.Stem(), statemachine.Encode(nil, &e))
 		ended = append(ended, e)
 	}
-	m.Catalog.Exports = m.withoutLongEnded(append(rest, ended...))
+	m.Catalog.Exports = m.withoutLongEnded(append(rest, recorded...))
 	m.dropMeasurements(ended)
 	m.dropParts(ended)
 	m.trimPins()
+}
+
+func (m *Machine) recordEnded(e *Export) {
+	m.recordDelivery(e)
+	if e.Recipe != nil {
+		e.Recipe = &Recipe{ID: e.Recipe.ID}
+	}
+	m.store.Set(endedExportSpace+e.ID.Stem(), statemachine.Encode(nil, e))
 }
 
 // withoutLongEnded removes all but a few of the exports that have ended. Each time it takes the oldest of an owner that has most, so that no owner pushes the others' out.

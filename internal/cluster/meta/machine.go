@@ -4,7 +4,7 @@
 // Invariants:
 //   - A pin's timestamp is a ceiling, which the oracle never issues.
 //   - A ready pin lives exactly as long as an active export or a live snapshot uses it.
-//   - An export or a snapshot that has ended stays ended. Its reason is kept for ever, unless a schedule took it and no request ended it.
+//   - An export or a snapshot that has ended stays ended. Its reason is kept for ever, unless it is a continuous backup's, or a schedule took it and no request ended it.
 //   - A schedule takes at most one snapshot for each of its times.
 package meta
 
@@ -205,7 +205,7 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 	case c.AbandonPin != 0:
 		m.abandonPin(term, c.AbandonPin)
 	case c.Cut != 0:
-		return m.cut(term, c.Cut)
+		return m.cut(term, c.Cut, c.KeepSettings)
 	case c.Sections != nil:
 		return m.addSections(c.Sections)
 	case c.FinishPin != nil:
@@ -228,6 +228,10 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.confirm(c.Confirm)
 	case c.DeleteSnapshot != "":
 		return m.deleteSnapshot(c.DeleteSnapshot)
+	case c.AdvanceBackup != nil:
+		return m.advanceBackup(c.AdvanceBackup)
+	case c.DeleteBackup != "":
+		return m.deleteBackup(c.DeleteBackup)
 	case c.CreateSchedule != nil:
 		return m.createSchedule(*c.CreateSchedule)
 	case c.DeleteSchedule != "":

@@ -111,6 +111,7 @@ func (m *Machine) dropPins(which func(base.Timestamp) bool) bool {
 		for _, t := range p.Tables {
 			m.dropPages(p.TS, t)
 		}
+		m.dropSettings(p)
 		ceiling = max(ceiling, p.TS)
 		return true
 	})
@@ -194,11 +195,14 @@ func abandoned() Result {
 	return failure(base.Unavailable, "the instant was abandoned while it was being pinned")
 }
 
-func (m *Machine) cut(term uint64, ts base.Timestamp) Result {
+func (m *Machine) cut(term uint64, ts base.Timestamp, keepSettings bool) Result {
 	if m.unreadyPin(ts) == nil || ts < m.Catalog.Ceiling {
 		return abandoned()
 	}
 	m.pass(term, ts)
+	if keepSettings {
+		m.keepSettings(m.unreadyPin(ts))
+	}
 	return Result{}
 }
 
@@ -250,7 +254,7 @@ func (m *Machine) releaseUnneeded() {
 	}
 	var pins []Pin
 	for _, p := range m.Catalog.Pins {
-		kept := Pin{TS: p.TS, Ready: p.Ready}
+		kept := Pin{TS: p.TS, Ready: p.Ready, HasSettings: p.HasSettings}
 		for _, t := range p.Tables {
 			key := sectionsKey{p.TS, t.Table}
 			if from, needed := needs[key]; needed || !p.Ready {
@@ -264,6 +268,8 @@ func (m *Machine) releaseUnneeded() {
 		}
 		if len(kept.Tables) > 0 {
 			pins = append(pins, kept)
+		} else {
+			m.dropSettings(p)
 		}
 	}
 	m.Catalog.Pins = pins

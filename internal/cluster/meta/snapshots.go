@@ -36,7 +36,7 @@ func (m *Machine) hidden(name string, from *Key) bool {
 	if from == nil || from.Role != Partner {
 		return false
 	}
-	return !slices.ContainsFunc(m.tablesUnder(name), from.MayUse)
+	return IsRound(name) || !slices.ContainsFunc(m.tablesUnder(name), from.MayUse)
 }
 
 // tablesUnder returns the tables of what an export would take a name to mean, or nil if they are not on record.
@@ -67,6 +67,9 @@ func (m *Machine) tableNames(ids []base.TableID) (names []string) {
 
 // recordEnd keeps why a snapshot has ended, and its tables, which say who may be told.
 func (m *Machine) recordEnd(s Snapshot, reason base.EndReason) {
+	if IsRound(s.Name) {
+		return
+	}
 	m.store.Set(endedSnapshotSpace+s.Name, []byte(reason))
 	if s.Schedule != "" && reason != base.EndReleased && m.Format >= 4 {
 		m.noteEviction(s.Name)
@@ -121,6 +124,9 @@ func (m *Machine) vetSnapshot(spec *SnapshotSpec) ([]base.TableID, *Result) {
 func (m *Machine) vetSnapshotName(spec *SnapshotSpec) *Result {
 	if spec.Firing != nil {
 		return m.vetFiring(spec)
+	}
+	if IsRound(spec.Name) {
+		return m.vetRound(spec.Name)
 	}
 	owner, _ := m.scheduleOwning(spec.Name)
 	owner = cmp.Or(owner, m.Catalog.Schedule(spec.Name))

@@ -87,6 +87,10 @@ func (m *Machine) deleteTable(name string, closeFirst bool) Result {
 	if s := find(m.Catalog.Schedules, func(s Schedule) bool { return slices.Contains(s.Tables, name) }); s != nil {
 		return failure(base.InUse, "table %q is in schedule %q: delete that first", name, s.Name)
 	}
+	refusal = m.giveUpTable(name)
+	if refusal != nil {
+		return *refusal
+	}
 	if m.Catalog.holdsName(name) {
 		return failure(base.InUse, "table %q has live exports or snapshots", name)
 	}

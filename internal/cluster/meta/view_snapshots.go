@@ -20,7 +20,7 @@ func (v *View) SeenInSnapshot(k *Key, table, snapshot string) (_ SeenTable, ok b
 		return SeenTable{}, false
 	}
 	for _, s := range slices.Backward(v.Snapshots) {
-		if !(&Export{Snapshot: s.Name}).isOfSnapshot(snapshot) {
+		if !(&Export{Snapshot: s.Name}).isOfSnapshot(snapshot) || IsRound(s.Name) && k.Role != Admin {
 			continue
 		}
 		for _, id := range s.Tables {

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -11,18 +13,25 @@ func (s *server) beginBackup(c *call) error {
 	if err := s.decode(c, &req); err != nil {
 		return err
 	}
+	return s.replyBackup(c, req.Snapshot, func() (meta.Snapshot, bool, error) {
+		return s.takeSnapshot(c, client.SnapshotRequest{Name: req.Snapshot, LeaseSeconds: req.LeaseSeconds}, true)
+	})
+}
+
+// replyBackup takes a snapshot of every table, and answers with all else that a backup of it needs.
+func (s *server) replyBackup(c *call, name string, take func() (meta.Snapshot, bool, error)) error {
 	signingKey, err := s.Cluster.SigningKey(c.ctx()) // drawn now if need be, since partners may ask for its public half after the backup
 	if err != nil {
 		return err
 	}
-	snapshot, _, refusal := s.takeSnapshot(c, client.SnapshotRequest{Name: req.Snapshot, LeaseSeconds: req.LeaseSeconds}, true)
+	snapshot, _, refusal := take()
 	if refusal != nil && base.CodeOf(refusal) != base.TableNotFound {
 		return refusal
 	}
 	if err := s.refresh(c); err != nil {
 		return err
 	}
-	snapshot.Name = req.Snapshot
+	snapshot.Name = name
 	if refusal != nil && len(c.view.Tables) > 0 { // only a cluster without tables needs no snapshot
 		return base.Errorf(base.Unavailable, "the tables changed as the backup began: try again")
 	}
@@ -30,12 +39,17 @@ func (s *server) beginBackup(c *call) error {
 	if err != nil {
 		return err
 	}
-	backup, err := describeBackup(c.view, snapshot)
+	var backup client.Backup
+	if meta.IsRound(name) {
+		backup, err = s.describeRound(c, snapshot)
+	} else {
+		backup, err = describeBackup(c.view, snapshot)
+	}
 	if err != nil {
 		return err
 	}
 	backup.Settings.SigningKey, backup.Settings.Drops = signingKey.Seed(), drops
-	s.audit(c, "keys read for a backup", "snapshot", req.Snapshot)
+	s.audit(c, "keys read for a backup", "snapshot", name)
 	return s.replyLong(c, len(backup.Tables)+len(backup.Settings.Keys), func() any { return backup })
 }
 
@@ -52,34 +66,58 @@ func (s *server) dropsAt(c *call, instant base.Timestamp) ([]client.Drop, error)
 	return described, err
 }
 
+// describeBackup gives the settings as they are now.
 func describeBackup(v *meta.View, s meta.Snapshot) (client.Backup, error) {
-	b := client.Backup{Snapshot: s.Name, SnapshotTS: s.TS, SnapshotTime: snapshotTime(s.TakenAt)}
-	sliced, held := map[string]bool{}, map[string]bool{}
+	now := meta.Settings{Keys: v.Keys, Schedules: v.Schedules}
+	for _, t := range v.Tables {
+		now.Tables = append(now.Tables, t.ID)
+	}
+	b, err := describeInstant(v, s, now)
+	if err != nil {
+		return b, err
+	}
+	sliced := map[string]bool{}
 	for _, k := range v.Keys {
-		b.Settings.Keys = append(b.Settings.Keys, describeHashed(k))
 		for _, g := range k.Grants {
 			sliced[g.Table] = true
 		}
 	}
-	for _, r := range v.Schedules {
+	for _, id := range s.Tables {
+		then := v.SchemaAt(s.TS, id)
+		name := then.Definition().Name
+		// Beside an earlier definition, the names in a grant could mean other columns.
+		if now := v.Table(name); sliced[name] && (now.ID != id || now.Schema.Revision() != then.Revision()) {
+			return b, base.Errorf(base.ConditionFailed, "table %q has been altered or replaced since snapshot %q, so its grants may not fit: begin a backup under another name", name, s.Name)
+		}
+	}
+	return b, nil
+}
+
+func describeInstant(v *meta.View, s meta.Snapshot, settings meta.Settings) (client.Backup, error) {
+	b := client.Backup{Snapshot: s.Name, SnapshotTS: s.TS, SnapshotTime: snapshotTime(s.TakenAt)}
+	for _, k := range settings.Keys {
+		b.Settings.Keys = append(b.Settings.Keys, describeHashed(k))
+	}
+	for _, r := range settings.Schedules {
 		b.Settings.Schedules = append(b.Settings.Schedules,
 			client.ScheduleRequest{Name: r.Name, Tables: r.Tables, Cron: r.Cron, TimeZone: r.TimeZone, LeaseSeconds: new(r.Lease.Seconds())})
 	}
+	held := map[string]bool{}
 	for _, id := range s.Tables {
 		pinned := v.Pinned(s.TS, id)
 		if pinned == nil {
 			return b, base.Expired(base.EndReleased)
 		}
-		then := v.SchemaAt(s.TS, id)
-		name := then.Definition().Name
-		// Grants are known only as they are now. Beside an earlier definition, their names could mean other columns.
-		if now := v.Table(name); sliced[name] && (now.ID != id || now.Schema.Revision() != then.Revision()) {
-			return b, base.Errorf(base.ConditionFailed, "table %q has been altered or replaced since snapshot %q, so its grants may not fit: begin a backup under another name", name, s.Name)
+		text := pinned.Totals.In[base.NDJSON]
+		table := client.BackupTable{Definition: v.SchemaAt(s.TS, id).Definition(), Rows: pinned.Totals.Rows, Bytes: text.Bytes}
+		if pinned.Unconverted == 0 {
+			table.Checksum = client.FormatChecksum(text.Checksum)
 		}
-		held[name] = true
-		b.Tables = append(b.Tables, client.BackupTable{Definition: then.Definition(), Rows: pinned.Totals.Rows, Bytes: pinned.Totals.In[base.NDJSON].Bytes})
+		held[table.Definition.Name], b.Tables = true, append(b.Tables, table)
 	}
-	b.Settings = b.Settings.Without(func(table string) bool { return !held[table] && v.Table(table) != nil })
+	b.Settings = b.Settings.Without(func(table string) bool {
+		return !held[table] && v.Table(table) != nil && slices.Contains(settings.Tables, v.Table(table).ID)
+	})
 	return b, nil
 }
 

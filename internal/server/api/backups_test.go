@@ -84,7 +84,7 @@ func TestABackupHasGrantsOnlyBesideTheColumnsThatTheyMean(t *testing.T) {
 		Keys: []meta.Key{{Role: meta.Partner, Tables: []string{"newer", "t"}}, {Role: meta.Writer, Tables: []string{"newer"}}},
 	}
 	b := must.Get(describeBackup(meta.NewView(catalog), snapshot))
-	must.Equal(t, "the tables", b.Tables, []client.BackupTable{{Definition: first}})
+	must.Equal(t, "the tables", b.Tables, []client.BackupTable{{Definition: first, Checksum: client.FormatChecksum(0)}})
 	must.Equal(t, "the keys' tables", [][]string{b.Settings.Keys[0].Tables, b.Settings.Keys[1].Tables}, [][]string{{"t"}, {"newer (deleted)"}})
 
 	catalog.Keys = []meta.Key{{Role: meta.Partner, Grants: []meta.Grant{{Table: "t"}}}}
@@ -103,4 +103,38 @@ func TestAKeyThatExpiresAfterTheYear9999IsListedAndBackedUp(t *testing.T) {
 	} {
 		must.Equal(t, "the expiry is in "+string(body), strings.Contains(string(body), `"expires_at":"9999-12-31T23:59:59Z"`), true)
 	}
+}
+
+func (f *fakeCluster) AdvanceBackup(_ context.Context, a meta.AdvanceBackup) error {
+	f.data.Change(func(c *meta.Catalog) { c.Backups = []meta.Backup{a.Backup} })
+	return nil
+}
+
+func (f *fakeCluster) DeleteBackup(context.Context, string) error { return nil }
+
+func (f *fakeCluster) SettingsAt(context.Context, base.Timestamp) (*meta.Settings, error) {
+	return &meta.Settings{Keys: []meta.Key{{Name: "then", Role: meta.Reader}}}, nil
+}
+
+func TestAContinuousBackupIsListedAndHasTheKeysOfItsInstant(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	n.do("PUT", "/v1/backups/b1", `{"location":"x","interval_s":10,"round":1}`).wantError(400, base.BadRequest, "finish the upgrade")
+	n.data.Change(func(c *meta.Catalog) { c.ClusterVersion = meta.BackupsSince })
+	n.do("PUT", "/v1/backups/b1", `{"location":"s3://b/p","interval_s":10,"round":3,"keep_round":2,"covered_at":"2001-01-01T00:00:00Z"}`).want(204)
+	var list client.ContinuousBackups
+	must.Do(json.Unmarshal(n.do("GET", "/v1/backups", "").want(200).body, &list))
+	must.Equal(t, "the list", list.Backups, []client.ContinuousBackup{{ID: "b1", Location: "s3://b/p", IntervalSeconds: 10, Round: 3, CoveredAt: time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC)}})
+	metrics := string(n.do("GET", "/metrics", "").want(200).body)
+	must.Equal(t, "the age is a metric", strings.Contains(metrics, `tidemark_cluster_backup_age_seconds{backup="b1",location="s3://b/p"}`), true)
+
+	var round client.Backup
+	must.Do(json.Unmarshal(n.do("POST", "/v1/backups/b1/rounds", `{"round":3}`).want(200).body, &round))
+	must.Equal(t, "the snapshot and its key", []string{round.Snapshot, round.Settings.Keys[0].Name}, []string{"backup/b1/3", "then"})
+	n.do("DELETE", "/v1/backups/b1", "").want(204)
+
+	n.do("PUT", "/v1/backups/a%2Fb", `{"location":"x","interval_s":10,"round":1}`).wantError(400, base.BadRequest, "small letters")
+	n.do("PUT", "/v1/backups/b", `{"location":"x","interval_s":10}`).wantError(400, base.BadRequest, "counts from 1")
+	n.do("PUT", "/v1/backups/b", `{"location":"x","round":1}`).wantError(400, base.BadRequest, "interval_s")
+	n.do("PUT", "/v1/backups/b", `{"location":"\n","interval_s":10,"round":1}`).wantError(400, base.BadRequest, "control character")
 }

@@ -21,6 +21,7 @@ type Cluster interface {
 	Exports
 	Loads
 	LoadParts
+	Backups
 	Restores
 	Recoveries
 	Administration

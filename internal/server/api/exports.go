@@ -48,7 +48,7 @@ func (s *server) startExports(c *call, asked []askedExport, about func(int, erro
 		if e.Sized() {
 			details = append(details, "rows", e.Rows, "bytes", e.Size.Bytes)
 		}
-		s.audit(c, "export created", details...)
+		s.auditExport(c, e.Snapshot, "export created", details...)
 	}
 	return exports, nil
 }
@@ -91,5 +91,5 @@ func (s *server) release(c *call, e *meta.Export) error {
 		return c.replyDone(nil)
 	}
 	err = s.Cluster.ReleaseExport(c.ctx(), e.ID, strings.ToLower(sum), verified)
-	return c.replyDone(s.auditChange(c, true, err, "export deleted", "export", e.ID))
+	return c.replyDone(s.auditChange(c, !meta.IsRound(e.Snapshot), err, "export deleted", "export", e.ID))
 }

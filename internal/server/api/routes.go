@@ -95,6 +95,10 @@ func (s *server) routes() []route {
 		{pattern: "POST /v1/loads/{id}/finish", roles: admins, handle: s.finishLoad},
 		{pattern: "DELETE /v1/loads/{id}", roles: admins, handle: s.abandonLoad},
 		{pattern: "POST /v1/backups", roles: admins, handle: s.beginBackup},
+		{pattern: "GET /v1/backups", roles: admins, handle: s.refreshed(s.listBackups)},
+		{pattern: "PUT /v1/backups/{id}", roles: admins, handle: s.advanceBackup},
+		{pattern: "POST /v1/backups/{id}/rounds", roles: admins, handle: s.beginRound},
+		{pattern: "DELETE /v1/backups/{id}", roles: admins, handle: s.deleteBackup},
 		{pattern: "POST /v1/restores", roles: admins, handle: s.beginRestore},
 		{pattern: "POST /v1/restores/finish", roles: admins, handle: s.finishRestore},
 

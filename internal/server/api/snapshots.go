@@ -55,7 +55,7 @@ func (s *server) listSnapshots(c *call) error {
 	}
 	var list []client.Snapshot
 	for _, snapshot := range c.view.Snapshots {
-		if d := describeSnapshot(c, snapshot); len(d.Tables) > 0 {
+		if d := describeSnapshot(c, snapshot); len(d.Tables) > 0 && !meta.IsRound(d.Name) {
 			list = append(list, d)
 		}
 	}

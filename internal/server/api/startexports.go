@@ -127,7 +127,7 @@ func (s *server) findOrCreateExports(c *call, asked []askedExport, about func(in
 		return nil, refusal
 	}
 	for _, a := range asked { // the node may die before it can log what was created
-		s.audit(c, "export requested", "table", a.sent.Table, "format", a.sent.Encoder.FormatName(a.sent.Format), "snapshot", a.sent.Snapshot)
+		s.auditExport(c, a.sent.Snapshot, "export requested", "table", a.sent.Table, "format", a.sent.Encoder.FormatName(a.sent.Format), "snapshot", a.sent.Snapshot)
 	}
 	exports, err := s.Cluster.CreateExports(c.ctx(), specsUnder(repeat))
 	if err != nil {

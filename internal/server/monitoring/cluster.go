@@ -64,7 +64,7 @@ var (
 
 func (clusterCollector) Describe(descs chan<- *prometheus.Desc) {
 	describeNodes(descs)
-	for _, desc := range []*prometheus.Desc{reachableDesc, nodesDesc, exportNodesDesc, lateDesc, overdueDesc, belatedDesc, slowdownDesc, pressureDesc, copiesKnownDesc, partnerCopyDesc, elapsedDesc} {
+	for _, desc := range []*prometheus.Desc{reachableDesc, nodesDesc, exportNodesDesc, lateDesc, overdueDesc, belatedDesc, slowdownDesc, pressureDesc, copiesKnownDesc, partnerCopyDesc, elapsedDesc, backupAgeDesc, backupIntervalDesc} {
 		descs <- desc
 	}
 	for _, g := range clusterGauges {
@@ -110,6 +110,7 @@ func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
 		gauge(overdueDesc, OverdueSchedules(view, time.Now()))
 		gauge(belatedDesc, lateSchedules(view))
 		collectCopies(c.cluster, view, out)
+		collectBackups(view, time.Now(), out)
 	}
 	for state, count := range nodes {
 		gauge(nodesDesc, count, string(state))

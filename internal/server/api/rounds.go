@@ -1,0 +1,127 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/server/input"
+)
+
+const longestLocation = 1 << 10
+
+var backupIDPattern = regexp.MustCompile(`^[a-z0-9-]{1,64}$`)
+
+// Backups keeps track of continuous backups.
+type Backups interface {
+	AdvanceBackup(ctx context.Context, advance meta.AdvanceBackup) error
+	DeleteBackup(ctx context.Context, id string) error
+	// SettingsAt returns nil unless a round's snapshot holds the instant.
+	SettingsAt(ctx context.Context, instant base.Timestamp) (*meta.Settings, error)
+}
+
+// backupID returns the id in a call's path.
+func (s *server) backupID(c *call) (string, error) {
+	id := c.r.PathValue("id")
+	if !backupIDPattern.MatchString(id) {
+		return "", base.Errorf(base.BadRequest, "a backup's id has 1 to 64 small letters, digits and hyphens, unlike %.100q", id)
+	}
+	err := s.refresh(c)
+	if err == nil && c.view.ClusterVersion < meta.BackupsSince {
+		return "", base.Errorf(base.BadRequest, "continuous backups need cluster version %d: finish the upgrade", meta.BackupsSince)
+	}
+	return id, err
+}
+
+func (s *server) listBackups(c *call) error {
+	cluster := sha256.Sum256([]byte("backups of " + c.view.Cluster))
+	list := client.ContinuousBackups{Cluster: hex.EncodeToString(cluster[:8]), Backups: []client.ContinuousBackup{}}
+	for _, b := range c.view.Backups {
+		list.Backups = append(list.Backups, client.ContinuousBackup{ID: b.ID, Location: b.Location, IntervalSeconds: b.Interval.Seconds(), Round: b.Round, CoveredAt: b.Covered.UTC()})
+	}
+	return s.replyLong(c, len(list.Backups), func() any { return list })
+}
+
+func (s *server) advanceBackup(c *call) error {
+	var req client.ContinuousBackup
+	if err := s.decode(c, &req); err != nil {
+		return err
+	}
+	id, err := s.backupID(c)
+	if err != nil {
+		return err
+	}
+	interval, err := input.Seconds("interval_s", &req.IntervalSeconds, 0)
+	switch {
+	case err != nil:
+		return err
+	case req.Round == 0:
+		return base.Errorf(base.BadRequest, `"round" counts from 1`)
+	case len(req.Location) > longestLocation || strings.ContainsFunc(req.Location, unicode.IsControl):
+		return base.Errorf(base.BadRequest, `"location" may have %d bytes, and no control character`, longestLocation)
+	}
+	backup := meta.Backup{ID: id, Location: req.Location, Interval: interval, Round: req.Round, Covered: req.CoveredAt, Since: s.Clock.Wall()}
+	return c.replyDone(s.Cluster.AdvanceBackup(c.ctx(), meta.AdvanceBackup{Backup: backup, Keep: req.KeepRound}))
+}
+
+func (s *server) deleteBackup(c *call) error {
+	id, err := s.backupID(c)
+	if err != nil {
+		return err
+	}
+	end := s.beginChange(c, "backup deleted", "backup", id)
+	return c.replyDone(end(true, s.Cluster.DeleteBackup(c.ctx(), id)))
+}
+
+func (s *server) beginRound(c *call) error {
+	var req client.RoundRequest
+	if err := s.decode(c, &req); err != nil {
+		return err
+	}
+	id, err := s.backupID(c)
+	if err != nil {
+		return err
+	}
+	lease, err := input.Seconds("lease_s", req.LeaseSeconds, defaultLease)
+	if err != nil {
+		return err
+	}
+	name := meta.RoundName(id, req.Round)
+	return s.replyBackup(c, name, func() (meta.Snapshot, bool, error) {
+		snapshot, created, err := s.Cluster.CreateSnapshot(c.ctx(), nil, name, nil, lease) // with no origin, since its outcome would be kept for good
+		if err != nil {
+			snapshot.TakenAt = s.Clock.Wall() // a round needs a time even if there is no table
+		}
+		return snapshot, created, err
+	})
+}
+
+// describeRound gives the settings as they were at the instant.
+func (s *server) describeRound(c *call, snapshot meta.Snapshot) (client.Backup, error) {
+	if snapshot.TS == 0 {
+		return describeBackup(c.view, snapshot)
+	}
+	then, err := s.Cluster.SettingsAt(c.ctx(), snapshot.TS)
+	if err != nil {
+		return client.Backup{}, err
+	}
+	isGone := func(id base.TableID) bool { return c.view.Deleted(id) && !c.view.IsPinned(id) }
+	if then == nil || slices.ContainsFunc(then.Tables, isGone) {
+		return client.Backup{}, base.Errorf(base.ConditionFailed, "the cluster no longer has every table of that round's instant: begin another round")
+	}
+	return describeInstant(c.view, snapshot, *then)
+}
+
+// auditExport leaves out the exports of a continuous backup, which has one line for each round.
+func (s *server) auditExport(c *call, snapshot, what string, details ...any) {
+	if !meta.IsRound(snapshot) {
+		s.audit(c, what, details...)
+	}
+}
