@@ -10,10 +10,11 @@ import (
 // RowLen returns the length of the first whole row in rendered, or 0 if there is none.
 // The CSV header counts as a row.
 func RowLen(f base.Format, rendered []byte) int {
-	if f == base.CSV {
+	n := bytes.IndexByte(rendered, '\n') + 1
+	if f == base.CSV && bytes.Count(rendered[:n], []byte{'"'})%2 != 0 { // the line ends within a field
 		return exportDialect.RecordLen(rendered)
 	}
-	return bytes.IndexByte(rendered, '\n') + 1
+	return n
 }
 
 // Checksum returns the sum of the CRC-32s of the lines in rendered, each with its LF.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 // flags say which formats cannot take a string as it is.
@@ -113,13 +114,36 @@ func appendCSVString(dst, text []byte, f flags) []byte {
 	if f&needsQuotes == 0 {
 		return append(dst, text...)
 	}
+	const searchBytes = 16 // can be copied singly in the time that a search for a quote takes
 	dst = append(dst, '"')
-	for {
-		i := bytes.IndexByte(text, '"')
-		if i < 0 {
-			return append(append(dst, text...), '"')
-		}
-		dst = append(append(dst, text[:i+1]...), '"')
-		text = text[i+1:]
+	quotes := bytes.Count(text, []byte{'"'})
+	if quotes*searchBytes > len(text) {
+		return appendDoubled(dst, text, quotes)
 	}
+	for range quotes {
+		end := bytes.IndexByte(text, '"') + 1
+		dst, text = append(append(dst, text[:end]...), '"'), text[end:]
+	}
+	return append(append(dst, text...), '"')
+}
+
+// csvWidths has how many bytes each takes within quotes.
+var csvWidths = func() (widths [256]uint8) {
+	for b := range widths {
+		widths[b] = 1
+	}
+	widths['"'] = 2
+	return widths
+}()
+
+// appendDoubled appends a text with each of its quotes doubled, and a closing one. It never branches on a byte, which suits JSON.
+func appendDoubled(dst, text []byte, quotes int) []byte {
+	at := len(dst)
+	dst = slices.Grow(dst, len(text)+quotes+1)[:at+len(text)+quotes+1]
+	for _, b := range text {
+		binary.LittleEndian.PutUint16(dst[at:at+2:at+2], '"'<<8|uint16(b))
+		at += int(csvWidths[b])
+	}
+	dst[at] = '"'
+	return dst
 }
