@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -102,36 +103,42 @@ func (f *File) reply(ctx context.Context, p filePiece, as form, question []byte,
 	}
 	var refusal error // an error that a retry would only repeat
 	err = f.retry(ctx, func(round int) error {
-		return f.withText(ctx, p, as, round, func(text []byte, holds piece.Contents) {
-			r.Digest = holds.Digest
-			r.Body, refusal = f.compare(ctx, text, int(holds.Tag.Bytes), answer)
+		return f.withText(ctx, p, as, round, func(open *openPiece) (more bool) {
+			r.Digest = open.holds.Digest
+			r.Body, refusal = f.compare(ctx, open, answer)
+			return len(r.Body) > 0 && !delta.HasCells(question, r.Body)
 		})
 	})
 	return r, errors.Join(err, refusal)
 }
 
-// withText gathers a piece's text, and calls use. Only a few calls work on that at once.
-func (f *File) withText(ctx context.Context, p filePiece, as form, round int, use func([]byte, piece.Contents)) error {
-	s := f.service
-	b, err := s.reading.Get(ctx)
-	if err != nil {
-		return err
-	}
-	defer b.Release()
-	got, err := f.load(ctx, p, as, round, b, false)
-	if err != nil {
-		return err
+// withText gathers a piece's text, and calls use, which says whether that will soon be needed again. Only a few calls work on it at once.
+func (f *File) withText(ctx context.Context, p filePiece, as form, round int, use func(*openPiece) (more bool)) (err error) {
+	s, id, more := f.service, openID{f.id, p.Span.Start, p.Span.End, as}, false
+	open := cmp.Or(s.opened.take(id), new(openPiece))
+	defer func() { s.opened.put(id, open, more) }()
+	var b *piece.Buffer
+	if open.text == nil {
+		if b, err = s.reading.Get(ctx); err != nil {
+			return err
+		}
+		defer b.Release()
+		got, err := f.load(ctx, p, as, round, b, false)
+		if err != nil {
+			return err
+		}
+		open.holds = got.Holds
 	}
 	if err := s.comparisons.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.comparisons.Release(1)
-	text, err := f.decode(ctx, b.Frames, got.Holds.Shape)
-	if err != nil {
-		return err
+	if open.text == nil {
+		if open.text, err = f.decode(ctx, b.Frames, open.holds.Shape); err != nil {
+			return err
+		}
 	}
-	defer piece.SpareFrames.Put(text)
-	use(text, got.Holds)
+	more = use(open)
 	return nil
 }
 
@@ -151,10 +158,11 @@ func (f *File) decode(ctx context.Context, frames piece.Frames, shape patch.Shap
 
 var spareEncoders memory.Shelf[columns.Encoder]
 
-// compare answers a question about a piece's text. It returns nothing if the whole piece, of wholeBytes, is the better answer or the only one.
-func (f *File) compare(ctx context.Context, text []byte, wholeBytes int, answer func(*delta.Piece) ([]byte, error)) (body []byte, ended error) {
+// compare answers a question about a piece's text. It returns nothing if the whole piece is the better answer or the only one.
+func (f *File) compare(ctx context.Context, open *openPiece, answer func(*delta.Piece) ([]byte, error)) (body []byte, ended error) {
 	const giveWayBytes = 8 << 10
 	pacer, unpaced, encoder := f.service.pacer, 0, spareEncoders.Get()
+	wholeBytes := int(open.holds.Tag.Bytes)
 	worked := func(bytes int) {
 		unpaced += bytes
 		if unpaced >= render.BlockBytes && ended == nil {
@@ -164,7 +172,10 @@ func (f *File) compare(ctx context.Context, text []byte, wholeBytes int, answer 
 		}
 	}
 	err := contain.Call(func() (err error) {
-		body, err = answer(delta.NewLayout(f.table, f.id.format).NewPiece(text, wholeBytes, encoder, worked))
+		if open.rows == nil {
+			open.rows = delta.NewLayout(f.table, f.id.format).NewPiece(open.text, wholeBytes)
+		}
+		body, err = answer(open.rows.WorkWith(encoder, worked))
 		spareEncoders.Put(encoder)
 		return err
 	})

@@ -122,7 +122,7 @@ func TestASecondNightShowsNoRowOfAnotherInstant(t *testing.T) {
 	must.Equal(t, "the last key", base.RowKey(liveTableID, outline.LastKey), n.key(n.ledger.ID(o.Rows-2)))
 
 	var alone []byte
-	exported := layout.NewPiece(want, outline.WholeBytes, new(columns.Encoder), func(int) {})
+	exported := layout.NewPiece(want, outline.WholeBytes).WorkWith(new(columns.Encoder), func(int) {})
 	converse(func(question []byte) []byte {
 		reply := must.Get(exported.Reply(question))
 		alone = append(alone, reply...)

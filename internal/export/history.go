@@ -7,7 +7,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/delta"
 )
 
@@ -52,7 +51,11 @@ func (f *File) appendAround(ctx context.Context, text []byte, other filePiece, a
 				return text, errTooManyEarlierRows
 			}
 			p := filePiece{Extent: extent, start: other.start, end: other.end} // its errors are about the other's bytes
-			if err := f.withText(ctx, p, as, 0, func(rows []byte, _ piece.Contents) { text = append(text, rows...) }); err != nil {
+			add := func(open *openPiece) (more bool) {
+				text = append(text, open.text...)
+				return false
+			}
+			if err := f.withText(ctx, p, as, 0, add); err != nil {
 				return text, err
 			}
 		}

@@ -99,6 +99,7 @@ type Service struct {
 	prefetcher     prefetcher
 	preparer       preparer
 	reading, ahead *piece.Pool
+	opened         opened
 	comparisons    *semaphore.Weighted // of a piece with a client's earlier copy
 	histories      *semaphore.Weighted // those comparisons that hold the rows of an earlier instant
 
@@ -133,6 +134,7 @@ func New(cfg Config) (*Service, error) {
 		views:       make(chan *meta.View, 1),
 		preparer:    preparer{changed: make(chan struct{}, 1)},
 	}
+	s.opened = opened{slots: s.reading, most: cfg.Memory.Count(openedPieces), pieces: map[openID]*openPiece{}}
 	s.preparer.nextView.Store(new(make(chan struct{})))
 	s.SetYielding(nil)
 	s.makingAhead.SetLimit(mostPartsAhead)

@@ -41,8 +41,9 @@ func BenchmarkSecondNight(b *testing.B) {
 	}
 	client()
 	node := func() {
+		opened := l.NewPiece(piece.text, piece.wholeBytes).WorkWith(&encoder, func(int) {})
 		for question := range replies {
-			must.Get(l.NewPiece(piece.text, piece.wholeBytes, &encoder, func(int) {}).Reply([]byte(question)))
+			must.Get(opened.Reply([]byte(question)))
 		}
 	}
 	for name, work := range map[string]func(){"client": client, "node": node} {

@@ -88,7 +88,7 @@ func newPiece(l *Layout, lines [][]byte) *Piece {
 	for _, line := range lines {
 		encoder.Add(must.Get(l.table.ParseLine(l.format, line)))
 	}
-	return l.NewPiece(slices.Concat(lines...), len(encoder.AppendBlock(nil, func(int) {})), &encoder, func(int) {})
+	return l.NewPiece(slices.Concat(lines...), len(encoder.AppendBlock(nil, func(int) {}))).WorkWith(&encoder, func(int) {})
 }
 
 // follow asks a plan's other questions, and returns the text that they make.

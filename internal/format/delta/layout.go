@@ -1,9 +1,6 @@
 package delta
 
 import (
-	"bytes"
-	"encoding/binary"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -106,97 +103,6 @@ func (l *Layout) keyHash(line []byte, cells []span) (hash uint32) {
 		hash = hash*odd + uint32(xxh3.Hash(cells[column].in(line)))
 	}
 	return hash
-}
-
-// csvLen returns the length of the field that text begins with.
-func csvLen(text []byte) int {
-	at := 0
-	for at < len(text) && text[at] == '"' {
-		at += 1 + lenUpTo(text[at+1:], '"') + 1
-	}
-	at = min(at, len(text))
-	return at + lenUpTo(text[at:], ',')
-}
-
-const ones, highs = 0x0101010101010101, 0x8080808080808080
-
-// zeroBytes has the high bit set in the lowest byte of a word that is zero, and perhaps in later ones.
-func zeroBytes(word uint64) uint64 { return (word - ones) &^ word & highs }
-
-// lenUpTo looks at the first few words itself, since most values are so short that a call would cost more.
-func lenUpTo(text []byte, end byte) int {
-	const short = 24
-	at := 0
-	for ; at < short && at+8 <= len(text); at += 8 {
-		if found := zeroBytes(binary.LittleEndian.Uint64(text[at:]) ^ ones*uint64(end)); found != 0 {
-			return at + bits.TrailingZeros64(found)/8
-		}
-	}
-	if n := bytes.IndexByte(text[at:], end); n >= 0 {
-		return at + n
-	}
-	return len(text)
-}
-
-// afterName returns where the first mention of a member's name ends, or -1. It seeks the name's colon and its
-// first letter together, eight places at a time. Either by itself is so common in JSON that [bytes.Index] takes thrice as long.
-func afterName(text []byte, name string, quoteBytes int) int {
-	letter, last, at := min(quoteBytes, len(name)-1), len(name)-1, 0
-	letters, colons := ones*uint64(name[letter]), ones*uint64(name[last])
-	for ; at+last+8 <= len(text); at += 8 {
-		found := zeroBytes(binary.LittleEndian.Uint64(text[at+letter:]) ^ letters | (binary.LittleEndian.Uint64(text[at+last:]) ^ colons))
-		for ; found != 0; found &= found - 1 {
-			if start := at + bits.TrailingZeros64(found)/8; string(text[start:start+len(name)]) == name {
-				return start + len(name)
-			}
-		}
-	}
-	for ; at+last < len(text); at++ {
-		if text[at+last] == name[last] && string(text[at:at+len(name)]) == name {
-			return at + len(name)
-		}
-	}
-	return -1
-}
-
-// jsonLen returns the length of the value that text begins with, in which each quote takes quoteBytes.
-func jsonLen(text []byte, quoteBytes int) int {
-	for at, depth := 0, 0; at < len(text); at++ {
-		switch text[at] {
-		case '"':
-			at += stringLen(text[at:], quoteBytes) - 1
-			if depth == 0 {
-				return at + 1
-			}
-		case '{', '[':
-			depth++
-		case '}', ']':
-			if depth == 0 {
-				return at
-			}
-			depth--
-		case ',':
-			if depth == 0 {
-				return at
-			}
-		}
-	}
-	return len(text)
-}
-
-// stringLen is [jsonLen] for a string.
-func stringLen(text []byte, quoteBytes int) int {
-	for at := quoteBytes; at < len(text); at += quoteBytes {
-		at += lenUpTo(text[at:], '"')
-		escapes := 0
-		for text[at-1-escapes] == '\\' { // the opening quote ends this
-			escapes++
-		}
-		if escapes%2 == 0 {
-			return min(at+quoteBytes, len(text))
-		}
-	}
-	return len(text)
 }
 
 // resized returns n elements of any value, in the memory of s if that is enough.

@@ -15,10 +15,16 @@ type Piece struct {
 	holes []hole
 }
 
-// NewPiece takes the text of a piece, which has wholeBytes on the wire. worked is as for [columns.Encoder.AppendBlock].
-func (l *Layout) NewPiece(text []byte, wholeBytes int, encoder *columns.Encoder, worked func(bytes int)) *Piece {
-	p := &Piece{Layout: l, wholeBytes: wholeBytes, encoder: encoder, worked: worked}
+// NewPiece takes the text of a piece, which has wholeBytes on the wire. It needs [Piece.WorkWith] before it replies.
+func (l *Layout) NewPiece(text []byte, wholeBytes int) *Piece {
+	p := &Piece{Layout: l, wholeBytes: wholeBytes}
 	p.set(l.format, text)
+	return p
+}
+
+// WorkWith lends the piece an encoder for its next replies. worked is as for [columns.Encoder.AppendBlock].
+func (p *Piece) WorkWith(encoder *columns.Encoder, worked func(bytes int)) *Piece {
+	p.encoder, p.worked = encoder, worked
 	return p
 }
 
