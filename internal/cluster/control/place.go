@@ -122,13 +122,13 @@ func (l *Leader) plannerNodes(members []meta.Node) (nodes []placement.Node) {
 	}
 	for _, n := range members {
 		r, crashed := l.nodes[n.ID], slices.Contains(l.crashed, n.ID)
-		var wait time.Duration
+		var load meta.Load
 		if r != nil {
-			wait = max(r.load.Stall, r.load.Sync)
+			load = r.load
 		}
 		nodes = append(nodes, placement.Node{
 			ID: n.ID, Zone: n.Zone, Up: r != nil && l.up(n) && !crashed, Crashed: crashed, Removed: !n.Staying(), Leaving: l.leaving(n), Full: r != nil && (PressureOf(r.load) >= NoNewPins || r.load.Damaged),
-			Yields: n.Yield() != "", Slow: n.Slow, Ailing: n.Slow && slices.Contains(l.ailing, n.ID), Wait: wait,
+			Yields: n.Yield() != "", Slow: n.Slow, Ailing: n.Slow && slices.Contains(l.ailing, n.ID), Wait: max(load.Stall, load.Sync), Stolen: load.Stolen,
 			Silent: l.isSilent(n), Lost: n.Lost, Exports: exports, Damaged: r != nil && r.load.Damaged, Choked: r != nil && PressureOf(r.load) == NoWrites,
 		})
 	}

@@ -12,15 +12,16 @@ import (
 // A node is slow if it loses far more time than is usual among the others of its role. So if all are slow, none is.
 // journal/slow-machines.md has the measurements.
 const (
-	// For a storage node, that is in its stalls, its syncs or its shortest round trips, or else to its host.
+	// For a storage node, that is in its stalls, its syncs or its shortest round trips, or else to its host. One that loses less to that only leads less.
 	slowFactor, slowMargin   = 3, 10 * time.Millisecond
-	theftFactor, theftMargin = 2, 0.2
+	theftFactor, theftMargin = 2, 0.3
 	// An export node has no requests that must be quick, and is of use until it stands still for much of the time.
 	exportMargin = 100 * time.Millisecond
 	// Each node that is slow raises that limit by slowStep of itself. Their work goes to the others, so a busy cluster would otherwise mark one after another.
 	slowStep = 0.25
 	// It stays so until it has been within half of that for a probation, which is probationFactor times as long each time, up to longestProbation.
 	// Its load may have been the cause, and would then come back with its leaderships.
+	// Beside another slow node a probation is one step shorter, since the rest then have little to spare.
 	firstProbation, probationFactor, longestProbation = 20 * time.Second, 6, 30 * time.Minute
 	// A slow node is ailing while it is still seen to be slow, ailingAfter after it was marked. What made the mark has left its figures by then.
 	ailingAfter = 20 * time.Second
@@ -87,7 +88,7 @@ func (s *slowness) review(now time.Time, members []meta.Node, loads map[base.Nod
 			continue
 		case p.last.IsZero() || over > 0.5:
 			s.probation[n.ID] = probation{cmp.Or(p.first, now), now}
-		case now.Sub(p.last) > probationOf(n):
+		case now.Sub(p.last) > probationOf(n, members):
 			recovered = &meta.Slowness{Node: n.ID}
 		}
 		slow++
@@ -106,9 +107,12 @@ func (s *slowness) mayBeSlow(slow, all int) bool {
 	return 2*slow < all || 2*slow == all && s.role == meta.ExportNode
 }
 
-func probationOf(n meta.Node) time.Duration {
-	length := firstProbation
-	for times := n.Slowdowns; times > 1 && length < longestProbation; times-- {
+func probationOf(n meta.Node, members []meta.Node) time.Duration {
+	length, times := firstProbation, int(n.Slowdowns)
+	if slices.ContainsFunc(members, func(o meta.Node) bool { return o.Slow && o.ID != n.ID }) {
+		times--
+	}
+	for ; times > 1 && length < longestProbation; times-- {
 		length *= probationFactor
 	}
 	return min(length, longestProbation)

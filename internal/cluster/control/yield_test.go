@@ -189,3 +189,8 @@ func TestASlowNodeWhoseHeartbeatsAreLateDoesNotDelayTheNextMark(t *testing.T) {
 	must.Equal(t, "if one of those is down too", review(5, 3, 4) == nil, true)
 	must.Equal(t, "if there are only two", review(4, 3, 4) == nil, true)
 }
+
+func TestBesideAnotherSlowNodeAProbationIsOneStepShorterAndStillGrows(t *testing.T) {
+	changes := changesWithin(600, func(n meta.Node, _ int) int { return map[bool]int{true: 32}[n.ID == 1 || n.ID == 2 && !n.Slow] })
+	must.Equal(t, "the changes", changes, []int{1, 2, 24, 26, 48, 50, 172, 174})
+}

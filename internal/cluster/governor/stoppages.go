@@ -64,6 +64,7 @@ func (s *stoppages) meanWait(now time.Duration) time.Duration {
 type theftMeter struct {
 	last         host.CPU
 	busy, stolen float64 // seconds, fading
+	latest       float64 // the share in the last reading alone
 }
 
 const (
@@ -73,10 +74,19 @@ const (
 	leastWanted = 0.5
 )
 
+// read returns a share that rises within two readings, since a node that is short of CPU builds a backlog, and that falls slowly.
 func (m *theftMeter) read(now host.CPU) (share float64) {
+	before := m.latest
 	if m.last != (host.CPU{}) && now != (host.CPU{}) {
-		m.busy, m.stolen = m.busy*theftMemory+max(now.Busy-m.last.Busy, 0), m.stolen*theftMemory+max(now.Stolen-m.last.Stolen, 0)
+		busy, stolen := max(now.Busy-m.last.Busy, 0), max(now.Stolen-m.last.Stolen, 0)
+		m.busy, m.stolen, m.latest = m.busy*theftMemory+busy, m.stolen*theftMemory+stolen, stolenShare(busy, stolen)
 	}
 	m.last = now
-	return m.stolen / (m.busy + m.stolen + leastWanted)
+	if lately := min(before, m.latest); lately > stolenShare(m.busy, m.stolen) {
+		wanted := m.busy + m.stolen
+		m.busy, m.stolen = wanted*(1-lately), wanted*lately
+	}
+	return stolenShare(m.busy, m.stolen)
 }
+
+func stolenShare(busy, stolen float64) float64 { return stolen / (busy + stolen + leastWanted) }

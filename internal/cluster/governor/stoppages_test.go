@@ -54,3 +54,18 @@ func TestTheStolenShareDoesNotDependOnTheLoad(t *testing.T) {
 	}
 	must.Equal(t, "without figures", new(theftMeter).read(host.CPU{}), 0)
 }
+
+func TestATheftShowsWithinTwoReadingsAndFadesSlowly(t *testing.T) {
+	var m theftMeter
+	var cpu host.CPU
+	percents := func(stolen ...float64) (shares []int) {
+		for _, share := range stolen {
+			cpu.Busy, cpu.Stolen = cpu.Busy+6*(1-share), cpu.Stolen+6*share
+			shares = append(shares, int(100*m.read(cpu)))
+		}
+		return shares
+	}
+	percents(make([]float64, 30)...)
+	must.Equal(t, "one bad reading", percents(0.5, 0), []int{9, 7})
+	must.Equal(t, "a lasting theft, and its end", percents(0.5, 0.5, 0, 0), []int{16, 45, 36, 29})
+}

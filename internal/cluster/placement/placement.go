@@ -31,6 +31,8 @@ type Node struct {
 	Ailing  bool // it is slow, and has stayed so without its leaderships
 	// Wait is what its stalls or its syncs cost a request, by its last report.
 	Wait time.Duration
+	// Stolen is the share of the CPU time that its machine wants and its host withholds.
+	Stolen float64
 }
 
 // takes reports whether the node may be given more.
@@ -164,11 +166,12 @@ func Plan(sets Sets, live Liveness, nodes []Node, ranges []Range) []Move {
 	if !repairing && !p.uncrowding {
 		p.balanceAll()
 	}
+	pressures := p.pressures()
 	for n, r := range scattered(ranges) {
-		if !p.idle[n] || r.NewLeader || handovers == mostHandovers {
+		if !p.mayShift(n) || handovers == mostHandovers {
 			continue
 		}
-		if m, ok := p.shiftLeader(r); ok {
+		if m, ok := p.shiftLeader(r, pressures[r.Leader]); ok {
 			handovers++
 			p.start(n, m)
 		}
@@ -210,25 +213,4 @@ func (p *planner) hasSoundVoters(r Range) bool {
 	return !r.isMeta() && r.Descriptor.Voters() > 1 && !r.Descriptor.IsJoint() && !slices.ContainsFunc(r.Descriptor.Replicas, func(m base.Replica) bool {
 		return !m.Demoted && (m.Learner || p.live.State(r.Descriptor, m.ID.Node()) != quorum.Confirmed || !p.staying(m.ID.Node()))
 	})
-}
-
-// shiftLeader hands a range over if that clearly narrows the gap between two nodes' loads.
-// The margin keeps noise in the loads from moving leaders back and forth.
-//
-// A node that is catching up on any range is given none, since that work takes all of its cores. Nor is one that takes no entries.
-func (p *planner) shiftLeader(r Range) (Move, bool) {
-	to := r.Leader
-	for _, member := range r.Descriptor.Replicas {
-		if node := member.ID.Node(); !member.Learner && !p.behind[node] && !p.nodes[node].Yields && !p.nodes[node].Choked && p.led[node] < p.led[to] {
-			to = node
-		}
-	}
-	margin := max(p.scale.weigh(r)/2, p.led[r.Leader]/8)
-	return Move{Lead: to}, p.led[r.Leader]-p.led[to] > p.scale.weigh(r)+margin && p.canAbsorb(to, r)
-}
-
-// canAbsorb reports whether a node may be handed a range now, or must first get used to those that it has just been handed.
-func (p *planner) canAbsorb(node base.NodeID, r Range) bool {
-	step := max(p.load/int64(len(p.nodes))/rampSteps, leastStep)
-	return p.newLoad[node] == 0 || p.newLoad[node]+r.Load <= step
 }

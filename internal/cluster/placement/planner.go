@@ -17,6 +17,8 @@ type planner struct {
 	sets   Sets
 	scale  scale
 
+	dedicated base.NodeID // the meta leader, in a large cluster
+
 	meta, all   *tally // the latter has all tables
 	tables      map[base.TableID]*tally
 	peers       peers // by their ranges, and their sets
@@ -52,6 +54,9 @@ func newPlanner(sets Sets, live Liveness, nodes []Node, ranges []Range) *planner
 	for _, r := range ranges {
 		p.led[r.Leader] += p.scale.weigh(r)
 		p.load += r.Load
+		if r.isMeta() && p.scale.isLarge() {
+			p.dedicated = r.Leader
+		}
 		if r.NewLeader {
 			p.newLoad[r.Leader] += r.Load
 		}

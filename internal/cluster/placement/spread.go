@@ -213,7 +213,7 @@ func (p *planner) moveTo(r Range, nodes []base.NodeID, neighbours bool) Move {
 	m := Move{Set: slices.Clone(nodes), Swaps: !neighbours || p.nodes[nodes[0]].Yields}
 	if m.Swaps {
 		slices.SortStableFunc(m.Set, func(a, b base.NodeID) int {
-			return cmp.Or(trueFirst(!p.nodes[a].Yields, !p.nodes[b].Yields), trueFirst(a == r.Leader, b == r.Leader), cmp.Compare(p.led[a], p.led[b]))
+			return cmp.Or(trueFirst(!p.nodes[a].Yields, !p.nodes[b].Yields), trueFirst(a == r.Leader, b == r.Leader), p.byLevel(r, a, b))
 		})
 	}
 	m.Leavers = p.leaversFor(r, m.Set)

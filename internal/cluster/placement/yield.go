@@ -31,7 +31,7 @@ func (p *planner) unseat(r Range) (Move, bool) {
 // byFitnessToSucceed orders a range's successors by what they lead already. But a slow meta leader looks first at their waits:
 // one may be as slow and not marked yet, and would have to take office and hear from all nodes before it could mark itself.
 func (p *planner) byFitnessToSucceed(r Range, a, b Node) int {
-	byLoad := cmp.Compare(p.led[a.ID], p.led[b.ID])
+	byLoad := p.byLevel(r, a.ID, b.ID)
 	if r.isMeta() && p.nodes[r.Leader].Slow {
 		return cmp.Or(cmp.Compare(a.Wait/waitStep, b.Wait/waitStep), byLoad)
 	}
