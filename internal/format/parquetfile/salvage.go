@@ -47,11 +47,8 @@ func (s *Salvager) Add(ctx context.Context, file io.ReaderAt, size int64, done f
 	if err != nil {
 		return err
 	}
-	// One wrong bit can name LZ4, whose decoder answers bad input by taking ever more memory.
-	for _, group := range opened.Metadata().RowGroups {
-		if slices.ContainsFunc(group.Columns, func(c format.ColumnChunk) bool { return c.MetaData.Codec != format.Zstd }) {
-			return errCodec
-		}
+	if err := checkCodec(opened); err != nil {
+		return err
 	}
 	for _, group := range opened.RowGroups() {
 		text, header := s.queue.Reserve(), lines.header
@@ -70,6 +67,16 @@ func (s *Salvager) Add(ctx context.Context, file io.ReaderAt, size int64, done f
 		})
 		if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkCodec comes before any page is read. One wrong bit can name LZ4, whose decoder answers bad input by taking ever more memory.
+func checkCodec(file *parquet.File) error {
+	for _, group := range file.Metadata().RowGroups {
+		if slices.ContainsFunc(group.Columns, func(c format.ColumnChunk) bool { return c.MetaData.Codec != format.Zstd }) {
+			return errCodec
 		}
 	}
 	return nil

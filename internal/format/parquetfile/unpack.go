@@ -1,6 +1,8 @@
 package parquetfile
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -40,6 +42,37 @@ func Unpack(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (lab
 		return nil, err
 	}
 	return labels, writeGroups(ctx, w, opened, lines)
+}
+
+// UnpackFileOrPart is like [Unpack], but takes a part too. That has no trailers, so only its pages' CRCs and its count of rows are checked.
+func UnpackFileOrPart(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (err error) {
+	defer blameFile(&err)
+	opened, err := parquet.OpenFile(file, size)
+	if err != nil {
+		return err
+	} else if opened.Metadata().CreatedBy != createdBy {
+		_, err = Unpack(ctx, w, file, size)
+		return err
+	}
+	lines, err := newRenderer(opened, base.NDJSON)
+	if err = cmp.Or(err, checkCodec(opened)); err != nil {
+		return err
+	}
+	var text []byte
+	left := opened.NumRows()
+	for _, group := range opened.RowGroups() {
+		if text, err = lines.appendGroup(ctx, text[:0], group); err != nil {
+			return err
+		}
+		left -= int64(bytes.Count(text, []byte("\n")))
+		if _, err := w.Write(text); err != nil {
+			return err
+		}
+	}
+	if left != 0 {
+		return errFooter
+	}
+	return nil
 }
 
 // blameFile must be deferred. The library panics on some damaged files.

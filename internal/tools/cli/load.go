@@ -39,11 +39,15 @@ Each row replaces the one with its key, so it is safe to load a file again. With
 ends up with only these rows. That, and a table that --create makes, is whole or nothing.
 A pipe can end early, so to replace a table from one, pass --expect-rows or --assume-whole.
 
+With --changes, each FILE has changes, as from pull --since or pull --changes, and may also be Parquet.
+Its upserts are put, and its deletes remove their rows.
+
 Each CSV has its own header, and every record between that and the footer is a row.
 
 Files are checked first: if a line is bad, nothing is loaded. From a pipe that adds to a table, the rows before that line are.`,
 		Example: `  tidemark load ledger ledger.ndjson.zst --replace
   tidemark load accounts accounts.csv --create --key tenant,id --dry-run
+  tidemark load ledger monday.changes.parquet --changes
   tidemark load sales jan.csv feb.csv --skip-lines 2 --skip-footer 1 --expect-rows 5120
   psql -c 'COPY ledger TO STDOUT CSV HEADER' | tidemark load ledger -`,
 		Args: func(cmd *cobra.Command, args []string) error {
@@ -67,6 +71,10 @@ Files are checked first: if a line is bad, nothing is loaded. From a pipe that a
 	flags.Bool("merge", false, "keep the table's other rows, which is the default")
 	flags.Lookup("merge").Hidden = true
 	cmd.MarkFlagsMutuallyExclusive("merge", "replace")
+	flags.BoolVar(&opts.Changes, "changes", false, "apply a file of changes, deletes included")
+	for _, other := range []string{"create", "definition", "replace"} {
+		cmd.MarkFlagsMutuallyExclusive("changes", other)
+	}
 	flags.BoolVar(&opts.DryRun, "dry-run", false, "check the file and change nothing; with --create, print the table")
 	flags.StringVar(&opts.Format, "format", "", "`ndjson` or csv (default: by the content)")
 	flags.StringVar(&own.delimiter, "delimiter", "", "the `character` between CSV fields, or tab (default: by the content)")
@@ -130,7 +138,7 @@ Files are checked first: if a line is bad, nothing is loaded. From a pipe that a
 		if common.json {
 			return errors.Join(err, printLoadJSON(cmd.OutOrStdout(), report, err, time.Since(start)))
 		}
-		return printLoadReport(cmd, report, err, opts.DryRun, time.Since(start))
+		return printLoadReport(cmd, report, err, opts, time.Since(start))
 	}
 	return cmd
 }

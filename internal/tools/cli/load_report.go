@@ -33,7 +33,7 @@ func printLoadJSON(w io.Writer, report load.Report, failure error, took time.Dur
 	return printJSON(w, out)
 }
 
-func printLoadReport(cmd *cobra.Command, report load.Report, failure error, dryRun bool, took time.Duration) error {
+func printLoadReport(cmd *cobra.Command, report load.Report, failure error, opts load.Options, took time.Duration) error {
 	stderr := cmd.ErrOrStderr()
 	for _, note := range report.Notes {
 		fmt.Fprintln(stderr, "Note:", note)
@@ -47,7 +47,9 @@ func printLoadReport(cmd *cobra.Command, report load.Report, failure error, dryR
 		return failure
 	case report.Replaced:
 		fmt.Fprintf(stderr, "Loaded %s into %s in %s, in place of all that it had.\n", english.Plural(int(report.Rows), "row", ""), report.Table.Name, took.Round(time.Millisecond))
-	case !dryRun:
+	case opts.Changes && !opts.DryRun:
+		fmt.Fprintf(stderr, "Applied %s to %s in %s.\n", english.Plural(int(report.Rows), "change", ""), report.Table.Name, took.Round(time.Millisecond))
+	case !opts.DryRun:
 		fmt.Fprintf(stderr, "Loaded %s into %s in %s.\n", english.Plural(int(report.Rows), "row", ""), report.Table.Name, took.Round(time.Millisecond))
 	default:
 		fmt.Fprintf(stderr, "All %d rows are good. Nothing was changed.\n", report.Checked)

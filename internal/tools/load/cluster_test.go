@@ -116,6 +116,10 @@ func (c *fakeCluster) Commit(_ context.Context, ops ...client.Op) (client.Timest
 	}
 	touched := map[int]bool{}
 	for _, op := range ops {
+		if op.Row == nil {
+			delete(c.rows, string(must.Get(c.table.ParseKey(op.Key))))
+			continue
+		}
 		row := must.Get(c.table.ParseRow(nil, op.Row))
 		if !op.AllowYearZero {
 			must.Do(c.table.CheckWritable(row))

@@ -30,6 +30,8 @@ type row struct {
 	yearZero bool
 	// onlyNew says that it leaves out a column without the user's word. The table was empty, so it is put only if its key still has no row.
 	onlyNew bool
+	// deletes says that json is a key, whose row is to go.
+	deletes bool
 }
 
 // block is the rows of a chunk.
@@ -82,6 +84,9 @@ func (r *reading) convertCounting(text chunk, count *census) (block, error) {
 	kept := 0 // the bytes of the lines that need no conversion
 	err := r.layout.eachRecord(text, func(record []byte) error {
 		asItIs, err := c.parse(record)
+		if err == nil && r.changed != nil {
+			err = c.checkChange()
+		}
 		if err != nil {
 			if !errors.Is(err, errStray) && r.layout.filler(record) {
 				return nil
@@ -97,9 +102,13 @@ func (r *reading) convertCounting(text chunk, count *census) (block, error) {
 		}
 		arena = r.table.AppendKey(arena[len(arena):], c.row)
 		next := row{key: arena, json: record, yearZero: c.yearZero, onlyNew: c.sparse && !r.opts.NullMissing}
-		if asItIs {
+		switch {
+		case r.changed != nil:
+			arena = append(arena[len(arena):], c.change...)
+			next.json, next.deletes, next.onlyNew = arena, c.deletes, false
+		case asItIs:
 			kept += len(record) + 1
-		} else {
+		default:
 			arena = r.table.AppendObject(arena[len(arena):], c.row)
 			next.json = arena
 		}
@@ -143,6 +152,8 @@ type converter struct {
 	yearZero bool      // of that row
 	sparse   bool      // that row leaves out a column
 	amounts  []float64 // of that row, by column
+	change   []byte    // see [converter.checkChange]
+	deletes  bool
 	scratch  []byte
 	orders   []shownOrder // of all rows so far
 	rows     int          // so far
@@ -174,7 +185,7 @@ func (r *reading) newConverter() *converter {
 func (c *converter) parse(record []byte) (asItIs bool, err error) {
 	if c.exactJSON && !c.hasDoubtfulTime(record) {
 		c.row, c.sparse, err = c.table.ParseSparseRow(c.row[:0], record)
-		if err == nil && (!c.sparse || !c.opts.everyColumn) {
+		if err == nil && (!c.sparse || !c.opts.everyColumn && !c.opts.Changes) {
 			return true, c.checkTimes(record)
 		}
 		c.exactJSON = c.layout.filler(record)

@@ -58,6 +58,8 @@ type Options struct {
 	// Verbatim loads a line that looks like no data as a row, and keeps backslashes as text.
 	// With CreateKey, a column of numbers or dates that have two readings becomes text.
 	Verbatim bool
+	// Changes says that the files have changes to the table, as an export of changes does, and may be Parquet. It excludes creating and replacing.
+	Changes bool
 	// Replace has the rows take the place of all that the table has, in one step.
 	Replace bool
 	// DiscardWrites lets a replacement finish although the table has been written to since the load began.
@@ -136,6 +138,7 @@ func Load(ctx context.Context, cluster Cluster, table string, opts Options, file
 		opts.OnProgress = func(Progress) {}
 	}
 	opts.Zone = cmp.Or(opts.Zone, time.UTC)
+	opts.Verbatim = opts.Verbatim || opts.Changes // a program wrote them
 	j := &job{cluster: cluster, opts: opts}
 	defer func() { cancel(); j.ordered.close() }()
 	err := j.run(ctx, table, files)
@@ -186,7 +189,7 @@ func (j *job) run(ctx context.Context, table string, files []File) error {
 	if err != nil {
 		return err
 	}
-	j.opts.everyColumn = !j.missing && j.mayErase(ctx, def)
+	j.opts.everyColumn = !j.missing && !j.opts.Changes && j.mayErase(ctx, def)
 	for _, file := range files {
 		p := &part{fromPipe: regularFile(file.Content) == nil}
 		if len(files) > 1 {
@@ -197,6 +200,12 @@ func (j *job) run(ctx context.Context, table string, files []File) error {
 			return p.blame(err)
 		}
 		defer done()
+		if j.opts.Changes {
+			if r, done, err = fromParquet(ctx, r); err != nil {
+				return p.blame(err)
+			}
+			defer done()
+		}
 		p.input, j.parts = newInput(r, j.opts), append(j.parts, p)
 	}
 	err = j.prepare(ctx, table, def)
@@ -210,6 +219,8 @@ func (j *job) run(ctx context.Context, table string, files []File) error {
 	}
 	if err == nil && j.makesWhole() {
 		err = j.requireWhole(ctx)
+	} else if err == nil && j.opts.Changes {
+		err = j.requireEndedChanges()
 	}
 	switch {
 	case err != nil || j.opts.DryRun:
@@ -252,6 +263,8 @@ func (j *job) whyCopy(files int) string {
 		return "to find its types (set TMPDIR, or create the table first)"
 	case j.opts.ExpectRows != nil:
 		return "to count its rows (set TMPDIR, or name a file)"
+	case j.opts.Changes:
+		return "to check the changes before any is applied (set TMPDIR, or name a file)"
 	case files > 1:
 		return "to check it with the other files (set TMPDIR, or load it alone)"
 	}

@@ -13,6 +13,7 @@ import (
 // It does not change afterwards, so a row means the same in whichever chunk it falls.
 type reading struct {
 	table       *schema.Table
+	changed     *schema.Table // if table is that of some changes, the one that they are to
 	def         schema.Definition
 	names       *names
 	layout      *layout
@@ -32,6 +33,11 @@ func newReading(in *input, def schema.Definition, proposed bool, opts Options) (
 	r := &reading{opts: opts, doubtCodes: opts.creating() && !proposed}
 	if r.table, err = schema.Compile(def); err != nil {
 		return nil, nil, err
+	}
+	if opts.Changes {
+		if err := r.readChanges(); err != nil {
+			return nil, nil, err
+		}
 	}
 	r.def = r.table.Definition()
 	var list []string
@@ -98,6 +104,7 @@ func (r *reading) checkHeader() (notes []string, err error) {
 	for i, c := range r.def.Columns {
 		switch {
 		case given[i]:
+		case r.opts.Changes && c.Nullable: // a delete needs only its key
 		case !c.Nullable:
 			return nil, fmt.Errorf("the header lacks column %q, which cannot be null", c.Name)
 		case r.opts.everyColumn:

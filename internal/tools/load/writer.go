@@ -69,9 +69,9 @@ type lane struct {
 type batch struct {
 	json bytes.Buffer // which grows in fewer steps than a slice
 	ends []int
-	// onlyNew is that of each row.
-	onlyNew []bool
-	keys    keySpan
+	// onlyNew and deletes are those of each row.
+	onlyNew, deletes []bool
+	keys             keySpan
 	// yearZero says that some row needs [client.Op.AllowYearZero].
 	yearZero bool
 }
@@ -118,7 +118,7 @@ func (w *writer) put(rows []row) error {
 			w.queue(l)
 		}
 		b.json.Write(r.json)
-		b.ends, b.onlyNew = append(b.ends, b.json.Len()), append(b.onlyNew, r.onlyNew)
+		b.ends, b.onlyNew, b.deletes = append(b.ends, b.json.Len()), append(b.onlyNew, r.onlyNew), append(b.deletes, r.deletes)
 		b.keys.include(r.key)
 		b.yearZero = b.yearZero || r.yearZero
 		w.openBytes += len(r.json)
@@ -196,8 +196,8 @@ func (w *writer) commit(b batch, leader *semaphore.Weighted) error {
 	defer leader.Release(1)
 	ops, start := make([]client.Op, len(b.ends)), 0
 	for i, end := range b.ends {
-		ops[i], start = client.Put(w.table, b.json.Bytes()[start:end]), end
-		ops[i].AllowYearZero = b.yearZero
+		ops[i], start = opOf(w.table, b.json.Bytes()[start:end], b.deletes[i]), end
+		ops[i].AllowYearZero = b.yearZero && !b.deletes[i]
 		if b.onlyNew[i] {
 			ops[i] = ops[i].If(0)
 		}

@@ -1,0 +1,27 @@
+package week
+
+import (
+	"fmt"
+	"testing"
+)
+
+// A second table follows the first by its changes alone, in each form in which pull gives them.
+func TestLoadAppliesChangesInEveryFormat(t *testing.T) {
+	r := newRig(t, 1, 3000)
+	r.snapshot("monday")
+	r.trade()
+	r.snapshot("tuesday")
+	admin := fmt.Sprintf("export TIDEMARK_URL=%s TIDEMARK_KEY=%s\n", r.cluster.URLs()[0], r.cluster.AdminKey())
+	r.shell(admin + `tidemark pull accounts --snapshot monday -o monday.csv; tidemark pull accounts --snapshot tuesday -o tuesday.csv
+		tidemark tables show accounts --json > definition.json
+		for ending in csv ndjson csv.zst ndjson.zst parquet; do tidemark pull accounts --since monday --snapshot tuesday -o changes.$ending; done
+		tidemark pull accounts --since monday --snapshot tuesday -o parts/ --format parquet
+		tidemark pull accounts --snapshot tuesday --base monday.csv -o new.csv --changes compared.csv
+		for files in changes.* compared.csv 'parts/accounts/*.parquet'; do
+			tidemark load follower monday.csv --definition definition.json --replace
+			tidemark load follower $files --changes
+			tidemark pull follower -o - --format csv | cmp - tuesday.csv
+			tidemark load follower $files $files --changes
+			tidemark pull follower -o - --format csv | cmp - tuesday.csv
+		done`)
+}
