@@ -23,6 +23,8 @@ type Backup struct {
 	SnapshotTime time.Time     `json:"snapshot_time,omitzero"`
 	Tables       []BackupTable `json:"tables,omitempty"`
 	Settings     Settings      `json:"settings"`
+	// MissingSources names the sources that have no whole state to give, such as those in their first copy. Their tables are left out.
+	MissingSources []string `json:"missing_sources,omitempty"`
 }
 
 // BackupTable is a table as it was at a backup's instant.
@@ -33,6 +35,9 @@ type BackupTable struct {
 	Bytes int64 `json:"bytes"`
 	// Checksum is that of its NDJSON. It is empty while Bytes is an estimate.
 	Checksum string `json:"checksum,omitempty"`
+	// Source is set if the table is a source's. It is then taken at that source's own instant, SnapshotTS, which its exports of the backup's snapshot have.
+	Source     *SourcePosition `json:"source,omitempty"`
+	SnapshotTS Timestamp       `json:"snapshot_ts,string,omitzero"`
 }
 
 // Settings are what a restore brings into a new cluster besides the tables.

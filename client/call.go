@@ -336,6 +336,7 @@ func (c *Client) request(ctx context.Context, n *node, call *call) *http.Request
 	if call.admin && call.sent != "" {
 		req.Header[base.FirstSentHeader] = []string{cmp.Or(call.firstSent, call.sent)}
 	}
+	addTurn(ctx, req.Header)
 	if call.body != nil {
 		req.Header["Content-Type"] = jsonType
 	}

@@ -37,6 +37,10 @@ const (
 	SnapshotExpired    = base.SnapshotExpired
 	TableWritten       = base.TableWritten
 	SnapshotLate       = base.SnapshotLate
+	SnapshotDue        = base.SnapshotDue
+	SourceOwned        = base.SourceOwned
+	Deposed            = base.Deposed
+	OutOfTurn          = base.OutOfTurn
 	PreconditionFailed = base.PreconditionFailed
 	TooLarge           = base.TooLarge
 	Busy               = base.Busy

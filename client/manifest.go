@@ -68,6 +68,8 @@ type Manifest struct {
 	SnapshotTime time.Time `json:"snapshot_time,omitzero"`
 	Snapshot     string    `json:"snapshot,omitempty"`
 	LateSeconds  float64   `json:"late_s,omitzero"` // as in [Snapshot]
+	// Source is as in [Export].
+	Source *SourcePosition `json:"source,omitempty"`
 	// Since and SinceTS are set if the parts hold only the changes since that snapshot.
 	Since   string    `json:"since,omitempty"`
 	SinceTS Timestamp `json:"since_ts,omitzero,string"`
@@ -100,6 +102,8 @@ type FolderManifest[T any] struct {
 	SnapshotTime time.Time `json:"snapshot_time,omitzero"`
 	Snapshot     string    `json:"snapshot,omitempty"`
 	LateSeconds  float64   `json:"late_s,omitzero"` // as in [Snapshot]
+	// Source is as in [Export].
+	Source *SourcePosition `json:"source,omitempty"`
 	// Shard, if it is set, says that only those parts are sure to be there.
 	Shard  Shard `json:"shard,omitzero"`
 	Tables []T   `json:"tables"`

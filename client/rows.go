@@ -121,7 +121,9 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 		return 0, err
 	}
 	commit := call{method: http.MethodPost, path: txnPath, body: body, ops: ops, effect: idempotent, idempotencyKey: idempotencyKey, repeatFor: commitRepeatLimit}
-	commit.frame = stream.Frame{Kind: stream.Commit, Head: []byte(idempotencyKey), Body: body}
+	if !isFollowers(ctx) { // a frame has no place for its turn
+		commit.frame = stream.Frame{Kind: stream.Commit, Head: []byte(idempotencyKey), Body: body}
+	}
 	leave := c.doubts.join(&commit)
 	leader, err := c.coordinate(ctx, &commit, ops)
 	if err != nil {

@@ -99,6 +99,9 @@ type Export struct {
 	// LimitedBy is what holds a download back: "link", "cluster" or "disk". It is empty while there is none.
 	LimitedBy string `json:"limited_by,omitempty"`
 
+	// Source is set if the table is a source's. SnapshotTime is then the source's time.
+	Source *SourcePosition `json:"source,omitempty"`
+
 	// Since and SinceTS are the earlier snapshot of an export of changes.
 	Since   string    `json:"since,omitempty"`
 	SinceTS Timestamp `json:"since_ts,omitempty,string"`
@@ -164,6 +167,9 @@ type Snapshot struct {
 	Schedule     string    `json:"schedule,omitempty"` // the schedule that took it
 	LateSeconds  float64   `json:"late_s,omitzero"`    // how long after its scheduled time it was taken, or zero if it was on time
 	ETag         string    `json:"etag"`               // no other snapshot will have it
+
+	// Source is as in [Export].
+	Source *SourcePosition `json:"source,omitempty"`
 }
 
 // Key describes an API key. Its secret, Key, is given only when it is created or rotated.
@@ -213,6 +219,8 @@ type Status struct {
 	LostRows []string `json:"lost_rows,omitempty"`
 	// LostOutcomes names those that refuse transactions with an id in some keys, since a range of the table that they have replaced is lost.
 	LostOutcomes []string `json:"lost_outcomes,omitempty"`
+
+	Sources []Source `json:"sources,omitempty"`
 }
 
 // Repair is what the cluster has yet to copy, to replace the replicas of nodes that are dead or being removed.

@@ -1414,6 +1414,9 @@ components:
                     rows: {$ref: "#/components/schemas/Count"}
                     bytes: {type: integer, format: int64, description: Of NDJSON. Soon after a change of columns it is only an estimate.}
                     checksum: {type: string, description: Of that NDJSON. It is left out while bytes is an estimate.}
+                    source: {$ref: "#/components/schemas/SourcePosition"}
+                    snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
+              missing_sources: {type: array, items: {type: string}, description: The sources that have no whole state to give. Their tables are left out.}
               settings: {$ref: "#/components/schemas/Settings"}
     Pieces:
       description: Consecutive pieces. There are none only at the end of the file.
@@ -1652,7 +1655,8 @@ components:
       type: string
       enum: [bad_request, bad_token, unauthorized, forbidden, not_found, table_not_found, row_not_found,
         export_not_found, snapshot_not_found, method_not_allowed, condition_failed, overflow, conflict,
-        already_exists, in_use, past_end, snapshot_expired, snapshot_late, table_written, precondition_failed, precondition_required,
+        already_exists, in_use, past_end, snapshot_expired, snapshot_late, snapshot_due, source_owned, deposed, out_of_turn,
+        table_written, precondition_failed, precondition_required,
         too_large, range_not_satisfiable, busy, unavailable, outcome_unknown]
     Table:
       type: object
@@ -1819,6 +1823,7 @@ components:
         snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
         snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
         late_s: {$ref: "#/components/schemas/Lateness"}
+        source: {$ref: "#/components/schemas/SourcePosition"}
         snapshot: {type: string, description: "The snapshot's own name, even if a schedule's was given."}
         since: {type: string, description: The earlier snapshot of an export of changes.}
         since_ts: {$ref: "#/components/schemas/Timestamp"}
@@ -1874,6 +1879,7 @@ components:
         snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
         snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
         late_s: {$ref: "#/components/schemas/Lateness"}
+        source: {$ref: "#/components/schemas/SourcePosition"}
         snapshot: {type: string}
         since: {type: string}
         since_ts: {$ref: "#/components/schemas/Timestamp"}
@@ -1899,12 +1905,44 @@ components:
         snapshot_ts: {$ref: "#/components/schemas/Timestamp"}
         snapshot_time: {$ref: "#/components/schemas/SnapshotTime"}
         late_s: {$ref: "#/components/schemas/Lateness"}
+        source: {$ref: "#/components/schemas/SourcePosition"}
         expires_at: {type: string, format: date-time}
         schedule: {type: string, description: The schedule that took it.}
         etag: {$ref: "#/components/schemas/ETag"}
     ETag:
       type: string
       description: Tells the object from every other that has its name, for If-Match. Lists always give it, and a creation ignores it.
+    LSN: {type: string, pattern: "^[0-9A-Fa-f]{1,8}/[0-9A-Fa-f]{1,8}$", description: "A place in a source's log, as PostgreSQL writes it."}
+    SourcePosition:
+      type: object
+      description: The state of a source that an instant holds. It has the transactions that end at or before `lsn`, which had committed by `time`.
+      additionalProperties: false
+      required: [name, lsn, time]
+      properties:
+        name: {type: string}
+        lsn: {$ref: "#/components/schemas/LSN"}
+        time: {type: string, format: date-time, description: "By the source's clock. It is also the snapshot_time of an export, a manifest or a snapshot."}
+    Source:
+      type: object
+      additionalProperties: false
+      required: [name, tables, state, lsn, lag_s, etag]
+      properties:
+        name: {type: string}
+        tables: {type: array, items: {type: string}}
+        state: {type: string, enum: [copying, following, stopped], description: It is stopped once its follower has been silent for 10 s.}
+        lsn: {$ref: "#/components/schemas/LSN"}
+        time: {type: string, format: date-time, description: "With lsn, the last position at which the tables were whole. Until a copy is, lsn is 0/0."}
+        lag_s: {type: number, description: "The age of that position, or of the copy that is under way."}
+        split: {type: boolean, description: "The tables are not whole now, and may have writes up to reach."}
+        reach: {$ref: "#/components/schemas/LSN"}
+        pinned: {type: boolean, description: "The follower's pin is live, so exports can be made while the tables are split."}
+        due: {type: string, format: date-time, description: "The time of the next scheduled snapshot, which the source cannot pass until that is taken."}
+        releasing: {type: boolean}
+        release_request: {$ref: "#/components/schemas/Count"}
+        released: {type: boolean}
+        reason: {type: string, description: "Why it has stopped, if that is known."}
+        note: {type: string, description: "What its followers keep for each other. Lists leave it out, and only an admin is given it."}
+        etag: {$ref: "#/components/schemas/ETag"}
     Lateness:
       type: number
       description: How long after its time a schedule took the snapshot. It is present only if that is over 5 s.
@@ -2042,6 +2080,7 @@ components:
         outages: {$ref: "#/components/schemas/Outages"}
         lost_rows: {type: array, items: {type: string}, description: The tables that have rows in a bad block on every replica.}
         lost_outcomes: {type: array, items: {type: string}, description: "The tables that refuse transactions with an id in some keys, since a range of the table that they have replaced is lost."}
+        sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
         repair:
           type: object
           description: What has yet to be copied, to replace the replicas of nodes that are dead or being removed.

@@ -40,7 +40,7 @@ type application struct {
 
 func applicationOf(m *meta.Machine, c meta.Claim, onWaitlist []applicant) application {
 	a := application{
-		fresh: c.Export == nil || c.Export.Snapshot == "", members: slices.Clone(m.Catalog.Nodes), active: activeExports(m), now: m.Now,
+		fresh: (c.Export == nil || c.Export.Snapshot == "") && m.HoldFor(c) == nil, members: slices.Clone(m.Catalog.Nodes), active: activeExports(m), now: m.Now,
 	}
 	whole := m.WholeTables(c)
 	if whole == nil {

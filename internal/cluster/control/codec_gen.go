@@ -2665,8 +2665,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.Timestamps == 0 {
 		zb0001Len--
@@ -2763,6 +2763,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.SettingsAt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
+	}
+	if z.Sources == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3028,6 +3032,19 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.SettingsAt.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "SettingsAt")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "Sources"
+			o = append(o, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+			if z.Sources == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Sources.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources")
 					return
 				}
 			}
@@ -3439,6 +3456,23 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Sources":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Sources = nil
+			} else {
+				if z.Sources == nil {
+					z.Sources = new(meta.SourceQuery)
+				}
+				bts, err = z.Sources.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3547,6 +3581,12 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.SettingsAt.Msgsize()
 	}
+	s += 8
+	if z.Sources == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Sources.Msgsize()
+	}
 	return
 }
 
@@ -3554,8 +3594,8 @@ func (z *Request) Msgsize() (s int) {
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Elsewhere == false {
 		zb0001Len--
@@ -3604,6 +3644,10 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Settings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.Sources == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3781,6 +3825,18 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Settings.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Settings")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Sources"
+			o = append(o, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Sources)))
+			for za0003 := range z.Sources {
+				o, err = z.Sources[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources", za0003)
 					return
 				}
 			}
@@ -4052,6 +4108,25 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Sources":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sources")
+				return
+			}
+			if cap(z.Sources) >= int(zb0005) {
+				z.Sources = (z.Sources)[:zb0005]
+			} else {
+				z.Sources = make([]meta.SourceReport, zb0005)
+			}
+			for za0003 := range z.Sources {
+				bts, err = z.Sources[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4119,6 +4194,10 @@ func (z *Response) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Settings.Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.Sources {
+		s += z.Sources[za0003].Msgsize()
 	}
 	return
 }

@@ -50,11 +50,12 @@ type pinRequest struct {
 	came   time.Time
 	passed int  // how often the oracle has passed its instant too soon
 	tried  bool // an attempt has put it back
+	urgent bool // a follower waits for it, so it does not wait for others
 	answer chan meta.Result
 }
 
-// claim grants an export or a named snapshot, pinning a new instant if it needs one.
-func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
+// claimOnce is one try of [Leader.claim].
+func (l *Leader) claimOnce(ctx context.Context, c meta.Claim) (meta.Result, error) {
 	c.MaxExports = l.MaxExports
 	l.dateClaim(&c)
 	countOnly := c.Export != nil && c.Export.CountOnly
@@ -82,7 +83,7 @@ func (l *Leader) claim(ctx context.Context, c meta.Claim) (meta.Result, error) {
 			w.tables, answer = m.Vet(c)
 			if answer == nil {
 				partner, units = partnerOf(m, c), m.RecordUnits(c)
-				a = applicationOf(m, c, others)
+				a, w.urgent = applicationOf(m, c, others), m.StopsFollower(c)
 				if a.fresh {
 					answer = cmp.Or(m.Catalog.RoomForPin(), memoryForPin(m, w.tables, l.MemoryLimit))
 				}
@@ -141,17 +142,20 @@ func (l *Leader) awaitPin(ctx context.Context, w *pinRequest) (meta.Result, erro
 		}
 		select {
 		case result := <-w.answer:
-			if result.Err == nil {
+			if result.Err == nil || result.Moved {
 				return result, nil
 			}
 			// Meanwhile another duplicate of the request may have been granted, or its tables replaced.
 			tables := w.tables
 			var answer *meta.Result
-			l.inspect(func(m *meta.Machine) { tables, answer = m.Vet(w.claim) })
+			l.inspect(func(m *meta.Machine) {
+				tables, answer = m.Vet(w.claim)
+				result.Moved = m.HoldFor(w.claim) != nil
+			})
 			if answer != nil {
 				return *answer, nil
 			}
-			if slices.Equal(tables, w.tables) && (result.Err.Code != base.Unavailable || l.outageIn(w.tables) == nil) {
+			if result.Moved || slices.Equal(tables, w.tables) && (result.Err.Code != base.Unavailable || l.outageIn(w.tables) == nil) {
 				return result, nil
 			}
 			w.tables = tables
@@ -201,6 +205,9 @@ func (p *pinner) due() (tables []base.TableID, left time.Duration) {
 		} else if !first.tried && covers(w.tables, tables) && p.isFree(w) && !p.isSealing(w.tables) && len(among(p.slow, w.tables)) == 0 {
 			tables = w.tables // or each of its ranges would be pinned twice, while all others wait
 		}
+	}
+	if slices.ContainsFunc(p.waiting[i:], func(w *pinRequest) bool { return w.urgent && covers(tables, w.tables) }) {
+		return tables, 0
 	}
 	return tables, min(gatherQuiet-time.Since(last), gatherMost-time.Since(first.came))
 }

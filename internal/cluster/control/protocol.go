@@ -48,6 +48,8 @@ type Request struct {
 	Polled []meta.ExportID `msg:",omitempty" since:"5"`
 	// SettingsAt asks for the settings of the instant of a backup's round.
 	SettingsAt *base.Timestamp `msg:",omitempty" since:"6"`
+	// Sources asks where some sources stand. A [meta.Step] is answered likewise.
+	Sources *meta.SourceQuery `msg:",omitempty" since:"6"`
 }
 
 // SectionsOf asks for a page of the sections of one table at one pin, or for those of a recipe's measurement there.
@@ -95,15 +97,16 @@ type Response struct {
 	Exports []*FoundExport `msg:",omitempty"`
 
 	Result     meta.Result
-	Briefing   *Briefing          `msg:",omitempty"`
-	Sections   meta.Sections      `msg:",omitempty"`
-	Parts      meta.Parts         `msg:",omitempty"`
-	Deliveries *meta.DeliveryPage `msg:",omitempty"`
-	Usage      *meta.Usage        `msg:",omitempty"`
-	Findings   *ranges.Findings   `msg:",omitempty"`
-	Recovery   *recovery.Report   `msg:",omitempty"`
-	Drops      *meta.Drops        `msg:",omitempty" since:"5"`
-	Settings   *meta.Settings     `msg:",omitempty" since:"6"`
+	Briefing   *Briefing           `msg:",omitempty"`
+	Sections   meta.Sections       `msg:",omitempty"`
+	Parts      meta.Parts          `msg:",omitempty"`
+	Deliveries *meta.DeliveryPage  `msg:",omitempty"`
+	Usage      *meta.Usage         `msg:",omitempty"`
+	Findings   *ranges.Findings    `msg:",omitempty"`
+	Recovery   *recovery.Report    `msg:",omitempty"`
+	Drops      *meta.Drops         `msg:",omitempty" since:"5"`
+	Settings   *meta.Settings      `msg:",omitempty" since:"6"`
+	Sources    []meta.SourceReport `msg:",omitempty" since:"6"`
 }
 
 // Heartbeat is what a node tells the meta leader, a few times a second.

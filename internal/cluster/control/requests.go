@@ -77,6 +77,14 @@ func (l *Leader) dispatch(ctx context.Context, req *Request) (resp Response, err
 		resp.Result.Err = l.disown(req.Member)
 	case req.Spare != nil:
 		resp.Result.Err = l.objectToSweep(ctx, *req.Spare)
+	case req.Sources != nil:
+		resp.Sources = l.sources(*req.Sources)
+	case req.Command != nil && req.Command.Step != nil:
+		resp, err = l.step(ctx, req.Command.Step)
+	case req.Command != nil && req.Command.OpenSource != nil:
+		resp.Result, err = l.changeFollower(ctx, req.Command, req.Command.OpenSource.Name)
+	case req.Command != nil && req.Command.ReleaseSource != nil && req.Command.ReleaseSource.Force:
+		resp.Result, err = l.changeFollower(ctx, req.Command, req.Command.ReleaseSource.Name)
 	case req.Command != nil && req.Command.Revokes() != nil:
 		resp, err = l.revoke(ctx, req.Command)
 	case req.Command != nil && (req.Command.BeginLoad != nil || req.Command.BeginRestore != nil):

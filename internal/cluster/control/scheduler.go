@@ -73,22 +73,14 @@ func (l *Leader) fire(name string) {
 // tryFiring makes one try at the snapshot that a schedule has due, if any, or joins the try that is under way.
 func (l *Leader) tryFiring(ctx context.Context, name string) error {
 	tried := l.firings.DoChan(name, func() (any, error) {
+		if _, f := l.sourceOfSchedule(name); f != nil {
+			return nil, l.fireAtSource(name)
+		}
 		s, due, now, err := l.upcoming(name)
 		if s == nil || now.IsZero() || due.After(now) || err != nil {
 			return nil, err
 		}
-		result, err := l.claim(l.ctx, s.Claim(due, now))
-		switch {
-		case err != nil:
-			return nil, err
-		case result.Err == nil && result.Snapshot.Lateness() > 0:
-			l.Logger.Warn("took a scheduled snapshot late", "snapshot", result.Snapshot.Name, "snapshot_ts", result.Snapshot.TS.String(), "late", result.Snapshot.Lateness())
-		case result.Err == nil:
-			l.Logger.Info("took a scheduled snapshot", "snapshot", result.Snapshot.Name, "snapshot_ts", result.Snapshot.TS.String())
-		case result.Err.Code != base.Conflict:
-			return nil, result.Err
-		}
-		return nil, nil
+		return nil, l.takeScheduled(s, due, now)
 	})
 	select {
 	case outcome := <-tried:
@@ -96,6 +88,22 @@ func (l *Leader) tryFiring(ctx context.Context, name string) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// takeScheduled takes a schedule's snapshot for a time, unless the schedule has moved on.
+func (l *Leader) takeScheduled(s *meta.Schedule, due, now time.Time) error {
+	result, err := l.claim(l.ctx, s.Claim(due, now))
+	switch {
+	case err != nil:
+		return err
+	case result.Err == nil && result.Snapshot.Lateness() > 0:
+		l.Logger.Warn("took a scheduled snapshot late", "snapshot", result.Snapshot.Name, "snapshot_ts", result.Snapshot.TS.String(), "late", result.Snapshot.Lateness())
+	case result.Err == nil:
+		l.Logger.Info("took a scheduled snapshot", "snapshot", result.Snapshot.Name, "snapshot_ts", result.Snapshot.TS.String())
+	case result.Err.Code != base.Conflict:
+		return result.Err
+	}
+	return nil
 }
 
 // upcoming returns a copy of a schedule, or nil, with the time of the next snapshot for it to take.
@@ -162,6 +170,9 @@ func (l *Leader) snapshotFor(ctx context.Context, c meta.Claim) (string, *base.E
 		}
 		if err != nil {
 			refusal := base.Errorf(base.Unavailable, "schedule %q has yet to take the snapshot that is due: %v", s.Name, err)
+			if _, f := l.sourceOfSchedule(s.Name); f != nil && f.Position.Time.Before(due) {
+				refusal.Message = fmt.Sprintf("schedule %q has yet to take the snapshot that is due, since the follower of source %q has not come to its time", s.Name, f.Name)
+			}
 			if cause := base.AsError(err); cause.Code == base.Busy {
 				refusal.Code, refusal.RetryAfter = base.Busy, cause.RetryAfter
 			}

@@ -17,6 +17,7 @@ func (l *Leader) usage() *meta.Usage {
 	replicas, leaders, sound := map[base.NodeID]int{}, map[base.NodeID]int{}, map[base.NodeID]bool{}
 	abandoned := l.abandonedRanges(s)
 	l.inspect(func(m *meta.Machine) { u.ClusterVersion = m.Catalog.ClusterVersion })
+	u.Sources = l.sources(meta.SourceQuery{})
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

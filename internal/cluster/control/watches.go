@@ -25,18 +25,24 @@ func (l *Leader) beginLoads(ctx context.Context, c *meta.Command) (meta.Result, 
 	}
 	var tables []base.TableID
 	l.inspect(func(m *meta.Machine) { tables = m.Catalog.WatchedBy(loads) })
-	if len(tables) == 0 {
-		return result, nil
-	}
-	ts, err := l.issue(ctx, 1) // whoever gets a later one hears of the watch with it
-	if err != nil {
-		return result, err
-	}
-	limited, cancel := context.WithTimeout(ctx, floorTime)
-	defer cancel()
-	if l.outageIn(tables) != nil || txn.RaiseFloor(limited, l.inWaves(l.Cluster), ts, tables) != nil {
+	raised, err := l.raiseFloor(ctx, tables)
+	if err == nil && !raised {
 		result = meta.Result{Err: base.Errorf(base.Unavailable, "a range of a table that is to be replaced does not answer, so its writes cannot be watched: "+
 			"try again when it is back, or pass --discard-writes (discard_writes=true)")}
 	}
-	return result, nil
+	return result, err
+}
+
+// raiseFloor reports whether the ranges of some tables have finished or barred every attempt that may not know of the revocations so far.
+func (l *Leader) raiseFloor(ctx context.Context, tables []base.TableID) (bool, error) {
+	if len(tables) == 0 {
+		return true, nil
+	}
+	ts, err := l.issue(ctx, 1) // whoever gets a later one hears of them with it
+	if err != nil {
+		return false, err
+	}
+	limited, cancel := context.WithTimeout(ctx, floorTime)
+	defer cancel()
+	return l.outageIn(tables) == nil && txn.RaiseFloor(limited, l.inWaves(l.Cluster), ts, tables) == nil, nil
 }

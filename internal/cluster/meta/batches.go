@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -44,7 +45,7 @@ func (m *Machine) vetExports(c Claim) (tables []base.TableID, _ *Result) {
 		tables = append(tables, table)
 	}
 	slices.Sort(tables)
-	return slices.Compact(tables), m.checkLimits(c)
+	return slices.Compact(tables), cmp.Or(m.vetSharing(c), m.checkLimits(c))
 }
 
 // WholeTables returns the tables of those of a claim's exports that are neither slices nor changes. The claim has been vetted.

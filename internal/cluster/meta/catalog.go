@@ -55,6 +55,7 @@ type Catalog struct {
 	LastFounding uint64      `msg:",omitempty" since:"6"` // see [base.Founding]
 
 	Backups []Backup `msg:",omitempty" since:"6"`
+	Sources []Source `msg:",omitempty" since:"6"`
 }
 
 // Node is a member of the cluster.
@@ -153,6 +154,8 @@ type Pin struct {
 	Tables []PinnedTable
 	// HasSettings says that the store has its [Settings].
 	HasSettings bool `msg:",omitempty" since:"6"`
+	// Sources are those that were whole at its cut. It keeps them only until it is ready.
+	Sources []base.SourcePosition `msg:",omitempty" since:"6"`
 }
 
 // PinnedTable is one table's part of a pin.
@@ -184,6 +187,10 @@ type Snapshot struct {
 	Expiries   Expiries      `msg:",omitempty" since:"5"`
 	// Orphaned says that a schedule took it, and has been deleted since.
 	Orphaned bool `msg:",omitempty" since:"6"`
+	// Source is set if its tables are a source's. Hold says that it is the follower's own, and Part that it belongs to the snapshot of all tables that has its name.
+	Source *base.SourcePosition `msg:",omitempty" since:"6"`
+	Hold   bool                 `msg:",omitempty" since:"6"`
+	Part   bool                 `msg:",omitempty" since:"6"`
 }
 
 // ExportID names an export. It has a stem, which all repeats of a request share, and then a random ending.
@@ -249,6 +256,8 @@ type Export struct {
 	Lapsed     bool          `msg:"-"` // only in a node's cache; see [View.At]
 	// Late is the [Snapshot.Lateness] of its snapshot.
 	Late time.Duration `msg:",omitempty" since:"6"`
+	// Source is set if its table was a source's. TakenAt is then the source's time.
+	Source *base.SourcePosition `msg:",omitempty" since:"6"`
 }
 
 // ExportSpec asks for an export.

@@ -175,6 +175,34 @@ func (z *Account) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Action) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Action) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Action(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Action) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Activity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -403,6 +431,76 @@ func (z *AdvanceBackup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AdvanceBackup) Msgsize() (s int) {
 	s = 1 + 7 + z.Backup.Msgsize() + 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Aim) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Schedule"
+	o = append(o, 0x83, 0xa8, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
+	o = msgp.AppendString(o, z.Schedule)
+	// string "Last"
+	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+	o = msgp.AppendTime(o, z.Last)
+	// string "Next"
+	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+	o = msgp.AppendTime(o, z.Next)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Aim) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Schedule":
+			z.Schedule, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Schedule")
+				return
+			}
+		case "Last":
+			z.Last, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Last")
+				return
+			}
+		case "Next":
+			z.Next, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Aim) Msgsize() (s int) {
+	s = 1 + 9 + msgp.StringPrefixSize + len(z.Schedule) + 5 + msgp.TimeSize + 5 + msgp.TimeSize
 	return
 }
 
@@ -1423,8 +1521,8 @@ func (z Budget) Msgsize() (s int) {
 func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Loads == nil {
 		zb0001Len--
@@ -1477,6 +1575,10 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Backups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.Sources == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1741,6 +1843,18 @@ func (z *Catalog) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Backups[za0016].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Backups", za0016)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "Sources"
+			o = append(o, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Sources)))
+			for za0017 := range z.Sources {
+				o, err = z.Sources[za0017].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources", za0017)
 					return
 				}
 			}
@@ -2208,6 +2322,25 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Sources":
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sources")
+				return
+			}
+			if cap(z.Sources) >= int(zb0021) {
+				z.Sources = (z.Sources)[:zb0021]
+			} else {
+				z.Sources = make([]Source, zb0021)
+			}
+			for za0017 := range z.Sources {
+				bts, err = z.Sources[za0017].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources", za0017)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2291,6 +2424,10 @@ func (z *Catalog) Msgsize() (s int) {
 	s += 13 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0016 := range z.Backups {
 		s += z.Backups[za0016].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0017 := range z.Sources {
+		s += z.Sources[za0017].Msgsize()
 	}
 	return
 }
@@ -2702,8 +2839,8 @@ func (z *ColumnHistory) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(75)
-	var zb0001Mask [2]uint64 /* 75 bits */
+	zb0001Len := uint32(80)
+	var zb0001Mask [2]uint64 /* 80 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -2952,6 +3089,26 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.KeepSettings == false {
 		zb0001Len--
 		zb0001Mask[1] |= 0x400
+	}
+	if z.OpenSource == nil {
+		zb0001Len--
+		zb0001Mask[1] |= 0x800
+	}
+	if z.Step == nil {
+		zb0001Len--
+		zb0001Mask[1] |= 0x1000
+	}
+	if z.Aim == nil {
+		zb0001Len--
+		zb0001Mask[1] |= 0x2000
+	}
+	if z.ReleaseSource == nil {
+		zb0001Len--
+		zb0001Mask[1] |= 0x4000
+	}
+	if z.DeleteSource == "" {
+		zb0001Len--
+		zb0001Mask[1] |= 0x8000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3769,6 +3926,73 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "KeepSettings"
 			o = append(o, 0xac, 0x4b, 0x65, 0x65, 0x70, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
 			o = msgp.AppendBool(o, z.KeepSettings)
+		}
+		if (zb0001Mask[1] & 0x800) == 0 { // if not omitted
+			// string "OpenSource"
+			o = append(o, 0xaa, 0x4f, 0x70, 0x65, 0x6e, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+			if z.OpenSource == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.OpenSource.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "OpenSource")
+					return
+				}
+			}
+		}
+		if (zb0001Mask[1] & 0x1000) == 0 { // if not omitted
+			// string "Step"
+			o = append(o, 0xa4, 0x53, 0x74, 0x65, 0x70)
+			if z.Step == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Step.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Step")
+					return
+				}
+			}
+		}
+		if (zb0001Mask[1] & 0x2000) == 0 { // if not omitted
+			// string "Aim"
+			o = append(o, 0xa3, 0x41, 0x69, 0x6d)
+			if z.Aim == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "Schedule"
+				o = append(o, 0x83, 0xa8, 0x53, 0x63, 0x68, 0x65, 0x64, 0x75, 0x6c, 0x65)
+				o = msgp.AppendString(o, z.Aim.Schedule)
+				// string "Last"
+				o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+				o = msgp.AppendTime(o, z.Aim.Last)
+				// string "Next"
+				o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+				o = msgp.AppendTime(o, z.Aim.Next)
+			}
+		}
+		if (zb0001Mask[1] & 0x4000) == 0 { // if not omitted
+			// string "ReleaseSource"
+			o = append(o, 0xad, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+			if z.ReleaseSource == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "Name"
+				o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+				o = msgp.AppendString(o, z.ReleaseSource.Name)
+				// string "Force"
+				o = append(o, 0xa5, 0x46, 0x6f, 0x72, 0x63, 0x65)
+				o = msgp.AppendBool(o, z.ReleaseSource.Force)
+				// string "Renew"
+				o = append(o, 0xa5, 0x52, 0x65, 0x6e, 0x65, 0x77)
+				o = msgp.AppendBool(o, z.ReleaseSource.Renew)
+			}
+		}
+		if (zb0001Mask[1] & 0x8000) == 0 { // if not omitted
+			// string "DeleteSource"
+			o = append(o, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+			o = msgp.AppendString(o, z.DeleteSource)
 		}
 	}
 	return
@@ -5120,6 +5344,150 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "KeepSettings")
 				return
 			}
+		case "OpenSource":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.OpenSource = nil
+			} else {
+				if z.OpenSource == nil {
+					z.OpenSource = new(OpenSource)
+				}
+				bts, err = z.OpenSource.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OpenSource")
+					return
+				}
+			}
+		case "Step":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Step = nil
+			} else {
+				if z.Step == nil {
+					z.Step = new(Step)
+				}
+				bts, err = z.Step.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Step")
+					return
+				}
+			}
+		case "Aim":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Aim = nil
+			} else {
+				if z.Aim == nil {
+					z.Aim = new(Aim)
+				}
+				var zb0030 uint32
+				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Aim")
+					return
+				}
+				for zb0030 > 0 {
+					zb0030--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Aim")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Schedule":
+						z.Aim.Schedule, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Aim", "Schedule")
+							return
+						}
+					case "Last":
+						z.Aim.Last, bts, err = msgp.ReadTimeBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Aim", "Last")
+							return
+						}
+					case "Next":
+						z.Aim.Next, bts, err = msgp.ReadTimeBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Aim", "Next")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Aim")
+							return
+						}
+					}
+				}
+			}
+		case "ReleaseSource":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ReleaseSource = nil
+			} else {
+				if z.ReleaseSource == nil {
+					z.ReleaseSource = new(ReleaseSource)
+				}
+				var zb0031 uint32
+				zb0031, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReleaseSource")
+					return
+				}
+				for zb0031 > 0 {
+					zb0031--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ReleaseSource")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.ReleaseSource.Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ReleaseSource", "Name")
+							return
+						}
+					case "Force":
+						z.ReleaseSource.Force, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ReleaseSource", "Force")
+							return
+						}
+					case "Renew":
+						z.ReleaseSource.Renew, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ReleaseSource", "Renew")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ReleaseSource")
+							return
+						}
+					}
+				}
+			}
+		case "DeleteSource":
+			z.DeleteSource, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeleteSource")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5374,7 +5742,31 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 7 + z.AdvanceBackup.Backup.Msgsize() + 5 + msgp.Uint64Size
 	}
-	s += 13 + msgp.StringPrefixSize + len(z.DeleteBackup) + 13 + msgp.BoolSize
+	s += 13 + msgp.StringPrefixSize + len(z.DeleteBackup) + 13 + msgp.BoolSize + 11
+	if z.OpenSource == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.OpenSource.Msgsize()
+	}
+	s += 5
+	if z.Step == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Step.Msgsize()
+	}
+	s += 4
+	if z.Aim == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 9 + msgp.StringPrefixSize + len(z.Aim.Schedule) + 5 + msgp.TimeSize + 5 + msgp.TimeSize
+	}
+	s += 14
+	if z.ReleaseSource == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.ReleaseSource.Name) + 6 + msgp.BoolSize + 6 + msgp.BoolSize
+	}
+	s += 13 + msgp.StringPrefixSize + len(z.DeleteSource)
 	return
 }
 
@@ -7507,8 +7899,8 @@ func (z *Expiry) Msgsize() (s int) {
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(36)
-	var zb0001Mask uint64 /* 36 bits */
+	zb0001Len := uint32(37)
+	var zb0001Mask uint64 /* 37 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -7577,6 +7969,10 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Late == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
+	}
+	if z.Source == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -7810,6 +8206,19 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Late"
 			o = append(o, 0xa4, 0x4c, 0x61, 0x74, 0x65)
 			o = msgp.AppendDuration(o, z.Late)
+		}
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+			// string "Source"
+			o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+			if z.Source == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Source.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Source")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -8156,6 +8565,23 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Late")
 				return
 			}
+		case "Source":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Source = nil
+			} else {
+				if z.Source == nil {
+					z.Source = new(base.SourcePosition)
+				}
+				bts, err = z.Source.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Source")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8186,7 +8612,12 @@ func (z *Export) Msgsize() (s int) {
 	for za0001 := range z.Expiries {
 		s += 1 + 5 + z.Expiries[za0001].Node.Msgsize() + 3 + msgp.TimeSize
 	}
-	s += 5 + msgp.DurationSize
+	s += 5 + msgp.DurationSize + 7
+	if z.Source == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Source.Msgsize()
+	}
 	return
 }
 
@@ -9471,6 +9902,227 @@ func (z *Firing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Firing) Msgsize() (s int) {
 	s = 1 + 9 + msgp.StringPrefixSize + len(z.Schedule) + 5 + msgp.TimeSize + 4 + msgp.TimeSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Following) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
+	_ = zb0001Mask
+	if z.Split == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.NoteSerial == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.Reason == "" {
+		zb0001Len--
+		zb0001Mask |= 0x400
+	}
+	if z.ReleaseRequest == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Turn"
+		o = append(o, 0xa4, 0x54, 0x75, 0x72, 0x6e)
+		o, err = z.Turn.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Turn")
+			return
+		}
+		// string "Position"
+		o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Position.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		// string "Voided"
+		o = append(o, 0xa6, 0x56, 0x6f, 0x69, 0x64, 0x65, 0x64)
+		o, err = z.Voided.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Voided")
+			return
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Split"
+			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
+			o = msgp.AppendBool(o, z.Split)
+		}
+		// string "Reach"
+		o = append(o, 0xa5, 0x52, 0x65, 0x61, 0x63, 0x68)
+		o, err = z.Reach.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reach")
+			return
+		}
+		// string "WholeSince"
+		o = append(o, 0xaa, 0x57, 0x68, 0x6f, 0x6c, 0x65, 0x53, 0x69, 0x6e, 0x63, 0x65)
+		o, err = z.WholeSince.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "WholeSince")
+			return
+		}
+		// string "Lease"
+		o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+		o = msgp.AppendDuration(o, z.Lease)
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "NoteSerial"
+			o = append(o, 0xaa, 0x4e, 0x6f, 0x74, 0x65, 0x53, 0x65, 0x72, 0x69, 0x61, 0x6c)
+			o = msgp.AppendUint64(o, z.NoteSerial)
+		}
+		// string "Heard"
+		o = append(o, 0xa5, 0x48, 0x65, 0x61, 0x72, 0x64)
+		o, err = z.Heard.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Heard")
+			return
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Reason"
+			o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
+			o = msgp.AppendString(o, z.Reason)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "ReleaseRequest"
+			o = append(o, 0xae, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74)
+			o = msgp.AppendUint64(o, z.ReleaseRequest)
+		}
+		// string "ReleaseBy"
+		o = append(o, 0xa9, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65, 0x42, 0x79)
+		o, err = z.ReleaseBy.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ReleaseBy")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Following) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Turn":
+			bts, err = z.Turn.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Turn")
+				return
+			}
+		case "Position":
+			bts, err = z.Position.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+		case "Voided":
+			bts, err = z.Voided.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Voided")
+				return
+			}
+		case "Split":
+			z.Split, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Split")
+				return
+			}
+		case "Reach":
+			bts, err = z.Reach.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reach")
+				return
+			}
+		case "WholeSince":
+			bts, err = z.WholeSince.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WholeSince")
+				return
+			}
+		case "Lease":
+			z.Lease, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lease")
+				return
+			}
+		case "NoteSerial":
+			z.NoteSerial, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NoteSerial")
+				return
+			}
+		case "Heard":
+			bts, err = z.Heard.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heard")
+				return
+			}
+		case "Reason":
+			z.Reason, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reason")
+				return
+			}
+		case "ReleaseRequest":
+			z.ReleaseRequest, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReleaseRequest")
+				return
+			}
+		case "ReleaseBy":
+			bts, err = z.ReleaseBy.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReleaseBy")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Following) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + z.Turn.Msgsize() + 9 + z.Position.Msgsize() + 7 + z.Voided.Msgsize() + 6 + msgp.BoolSize + 6 + z.Reach.Msgsize() + 11 + z.WholeSince.Msgsize() + 6 + msgp.DurationSize + 11 + msgp.Uint64Size + 6 + z.Heard.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Reason) + 15 + msgp.Uint64Size + 10 + z.ReleaseBy.Msgsize()
 	return
 }
 
@@ -12745,11 +13397,119 @@ func (z *OpenPin) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *OpenSource) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Name"
+	o = append(o, 0x85, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Follower"
+	o = append(o, 0xa8, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x65, 0x72)
+	o = msgp.AppendString(o, z.Follower)
+	// string "Tables"
+	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+	for za0001 := range z.Tables {
+		o = msgp.AppendString(o, z.Tables[za0001])
+	}
+	// string "Adopt"
+	o = append(o, 0xa5, 0x41, 0x64, 0x6f, 0x70, 0x74)
+	o = msgp.AppendBool(o, z.Adopt)
+	// string "Lease"
+	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+	o = msgp.AppendDuration(o, z.Lease)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OpenSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Follower":
+			z.Follower, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Follower")
+				return
+			}
+		case "Tables":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables")
+				return
+			}
+			if cap(z.Tables) >= int(zb0002) {
+				z.Tables = (z.Tables)[:zb0002]
+			} else {
+				z.Tables = make([]string, zb0002)
+			}
+			for za0001 := range z.Tables {
+				z.Tables[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tables", za0001)
+					return
+				}
+			}
+		case "Adopt":
+			z.Adopt, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Adopt")
+				return
+			}
+		case "Lease":
+			z.Lease, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lease")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OpenSource) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 9 + msgp.StringPrefixSize + len(z.Follower) + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Tables {
+		s += msgp.StringPrefixSize + len(z.Tables[za0001])
+	}
+	s += 6 + msgp.BoolSize + 6 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.IfMatch == nil {
 		zb0001Len--
@@ -12778,6 +13538,10 @@ func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.FirstSent.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Turn == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -12837,6 +13601,19 @@ func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "FirstSent")
 				return
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Turn"
+			o = append(o, 0xa4, 0x54, 0x75, 0x72, 0x6e)
+			if z.Turn == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Turn.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Turn")
+					return
+				}
 			}
 		}
 	}
@@ -12942,6 +13719,23 @@ func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "FirstSent")
 				return
 			}
+		case "Turn":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Turn = nil
+			} else {
+				if z.Turn == nil {
+					z.Turn = new(base.Turn)
+				}
+				bts, err = z.Turn.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Turn")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12960,7 +13754,12 @@ func (z *Origin) Msgsize() (s int) {
 	for za0001 := range z.IfMatch {
 		s += msgp.StringPrefixSize + len(string(z.IfMatch[za0001]))
 	}
-	s += 8 + msgp.BoolSize + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Route) + 10 + z.FirstSent.Msgsize()
+	s += 8 + msgp.BoolSize + 5 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.StringPrefixSize + len(z.Route) + 10 + z.FirstSent.Msgsize() + 5
+	if z.Turn == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Turn.Msgsize()
+	}
 	return
 }
 
@@ -13733,12 +14532,16 @@ func (z *PartsReport) Msgsize() (s int) {
 func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.HasSettings == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Sources == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -13769,6 +14572,18 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "HasSettings"
 			o = append(o, 0xab, 0x48, 0x61, 0x73, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
 			o = msgp.AppendBool(o, z.HasSettings)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Sources"
+			o = append(o, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Sources)))
+			for za0002 := range z.Sources {
+				o, err = z.Sources[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources", za0002)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -13829,6 +14644,25 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasSettings")
 				return
 			}
+		case "Sources":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sources")
+				return
+			}
+			if cap(z.Sources) >= int(zb0003) {
+				z.Sources = (z.Sources)[:zb0003]
+			} else {
+				z.Sources = make([]base.SourcePosition, zb0003)
+			}
+			for za0002 := range z.Sources {
+				bts, err = z.Sources[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13847,7 +14681,10 @@ func (z *Pin) Msgsize() (s int) {
 	for za0001 := range z.Tables {
 		s += z.Tables[za0001].Msgsize()
 	}
-	s += 12 + msgp.BoolSize
+	s += 12 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Sources {
+		s += z.Sources[za0002].Msgsize()
+	}
 	return
 }
 
@@ -14768,6 +15605,76 @@ func (z *Recovery) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ReleaseSource) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Name"
+	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Force"
+	o = append(o, 0xa5, 0x46, 0x6f, 0x72, 0x63, 0x65)
+	o = msgp.AppendBool(o, z.Force)
+	// string "Renew"
+	o = append(o, 0xa5, 0x52, 0x65, 0x6e, 0x65, 0x77)
+	o = msgp.AppendBool(o, z.Renew)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReleaseSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Force":
+			z.Force, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Force")
+				return
+			}
+		case "Renew":
+			z.Renew, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Renew")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ReleaseSource) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 6 + msgp.BoolSize + 6 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Remainder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -14948,8 +15855,8 @@ func (z RestoreID) Msgsize() (s int) {
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Removed == false {
 		zb0001Len--
@@ -15022,6 +15929,10 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Altered == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Moved == false {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -15134,14 +16045,11 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa7, 0x52, 0x75, 0x6c, 0x69, 0x6e, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.VerdictReplies)))
 			for za0002 := range z.VerdictReplies {
-				// array header, size 2
-				o = append(o, 0x92)
-				o, err = z.VerdictReplies[za0002].TS.MarshalMsg(o)
+				o, err = z.VerdictReplies[za0002].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "VerdictReplies", za0002, "TS")
+					err = msgp.WrapError(err, "VerdictReplies", za0002)
 					return
 				}
-				o = msgp.AppendBool(o, z.VerdictReplies[za0002].TooOld)
 			}
 		}
 		if (zb0001Mask & 0x800) == 0 { // if not omitted
@@ -15236,6 +16144,11 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0xa4, 0x45, 0x54, 0x61, 0x67)
 				o = msgp.AppendString(o, string(z.Altered.ETag))
 			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Moved"
+			o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Moved)
 		}
 	}
 	return
@@ -15400,49 +16313,23 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.VerdictReplies = make([]VerdictReply, zb0003)
 			}
 			for za0002 := range z.VerdictReplies {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.VerdictReplies[za0002].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "VerdictReplies", za0002)
 					return
 				}
-				for zb0004 > 0 {
-					bts, err = z.VerdictReplies[za0002].TS.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "VerdictReplies", za0002, "TS")
-						return
-					}
-					if zb0004--; zb0004 == 0 {
-						break
-					}
-					z.VerdictReplies[za0002].TooOld, bts, err = msgp.ReadBoolBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "VerdictReplies", za0002, "TooOld")
-						return
-					}
-					if zb0004--; zb0004 == 0 {
-						break
-					}
-					for ; zb0004 > 0; zb0004-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
 			}
 		case "Claims":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Claims")
 				return
 			}
-			if cap(z.Claims) >= int(zb0005) {
-				z.Claims = (z.Claims)[:zb0005]
+			if cap(z.Claims) >= int(zb0004) {
+				z.Claims = (z.Claims)[:zb0004]
 			} else {
-				z.Claims = make([]Result, zb0005)
+				z.Claims = make([]Result, zb0004)
 			}
 			for za0003 := range z.Claims {
 				bts, err = z.Claims[za0003].UnmarshalMsg(bts)
@@ -15453,13 +16340,13 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "Load":
 			{
-				var zb0006 string
-				zb0006, bts, err = msgp.ReadStringBytes(bts)
+				var zb0005 string
+				zb0005, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Load")
 					return
 				}
-				z.Load = LoadID(zb0006)
+				z.Load = LoadID(zb0005)
 			}
 		case "Range":
 			if msgp.IsNil(bts) {
@@ -15485,16 +16372,16 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Loads":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Loads")
 				return
 			}
-			if cap(z.Loads) >= int(zb0007) {
-				z.Loads = (z.Loads)[:zb0007]
+			if cap(z.Loads) >= int(zb0006) {
+				z.Loads = (z.Loads)[:zb0006]
 			} else {
-				z.Loads = make([]HiddenTable, zb0007)
+				z.Loads = make([]HiddenTable, zb0006)
 			}
 			for za0004 := range z.Loads {
 				bts, err = z.Loads[za0004].UnmarshalMsg(bts)
@@ -15543,14 +16430,14 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Altered == nil {
 					z.Altered = new(Altered)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Altered")
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Altered")
@@ -15565,13 +16452,13 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "ETag":
 						{
-							var zb0009 string
-							zb0009, bts, err = msgp.ReadStringBytes(bts)
+							var zb0008 string
+							zb0008, bts, err = msgp.ReadStringBytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Altered", "ETag")
 								return
 							}
-							z.Altered.ETag = ETag(zb0009)
+							z.Altered.ETag = ETag(zb0008)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -15581,6 +16468,12 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					}
 				}
+			}
+		case "Moved":
+			z.Moved, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moved")
+				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -15632,7 +16525,7 @@ func (z *Result) Msgsize() (s int) {
 	}
 	s += 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.VerdictReplies {
-		s += 1 + z.VerdictReplies[za0002].TS.Msgsize() + msgp.BoolSize
+		s += z.VerdictReplies[za0002].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
 	for za0003 := range z.Claims {
@@ -15660,6 +16553,7 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += 1 + 11 + z.Altered.Definition.Msgsize() + 5 + msgp.StringPrefixSize + len(string(z.Altered.ETag))
 	}
+	s += 6 + msgp.BoolSize
 	return
 }
 
@@ -16359,31 +17253,53 @@ func (z *Rotation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Schedule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "Name"
-	o = append(o, 0x87, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Tables"
-	o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
-	for za0001 := range z.Tables {
-		o = msgp.AppendString(o, z.Tables[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	if z.Next == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
-	// string "Cron"
-	o = append(o, 0xa4, 0x43, 0x72, 0x6f, 0x6e)
-	o = msgp.AppendString(o, z.Cron)
-	// string "TimeZone"
-	o = append(o, 0xa8, 0x54, 0x69, 0x6d, 0x65, 0x5a, 0x6f, 0x6e, 0x65)
-	o = msgp.AppendString(o, z.TimeZone)
-	// string "Lease"
-	o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
-	o = msgp.AppendDuration(o, z.Lease)
-	// string "Created"
-	o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
-	o = msgp.AppendTime(o, z.Created)
-	// string "Last"
-	o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
-	o = msgp.AppendTime(o, z.Last)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Tables"
+		o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+		for za0001 := range z.Tables {
+			o = msgp.AppendString(o, z.Tables[za0001])
+		}
+		// string "Cron"
+		o = append(o, 0xa4, 0x43, 0x72, 0x6f, 0x6e)
+		o = msgp.AppendString(o, z.Cron)
+		// string "TimeZone"
+		o = append(o, 0xa8, 0x54, 0x69, 0x6d, 0x65, 0x5a, 0x6f, 0x6e, 0x65)
+		o = msgp.AppendString(o, z.TimeZone)
+		// string "Lease"
+		o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x65)
+		o = msgp.AppendDuration(o, z.Lease)
+		// string "Created"
+		o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
+		o = msgp.AppendTime(o, z.Created)
+		// string "Last"
+		o = append(o, 0xa4, 0x4c, 0x61, 0x73, 0x74)
+		o = msgp.AppendTime(o, z.Last)
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Next"
+			o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+			if z.Next == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendTime(o, *z.Next)
+			}
+		}
+	}
 	return
 }
 
@@ -16460,6 +17376,23 @@ func (z *Schedule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Last")
 				return
 			}
+		case "Next":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Next = nil
+			} else {
+				if z.Next == nil {
+					z.Next = new(time.Time)
+				}
+				*z.Next, bts, err = msgp.ReadTimeBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Next")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16478,7 +17411,12 @@ func (z *Schedule) Msgsize() (s int) {
 	for za0001 := range z.Tables {
 		s += msgp.StringPrefixSize + len(z.Tables[za0001])
 	}
-	s += 5 + msgp.StringPrefixSize + len(z.Cron) + 9 + msgp.StringPrefixSize + len(z.TimeZone) + 6 + msgp.DurationSize + 8 + msgp.TimeSize + 5 + msgp.TimeSize
+	s += 5 + msgp.StringPrefixSize + len(z.Cron) + 9 + msgp.StringPrefixSize + len(z.TimeZone) + 6 + msgp.DurationSize + 8 + msgp.TimeSize + 5 + msgp.TimeSize + 5
+	if z.Next == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.TimeSize
+	}
 	return
 }
 
@@ -17336,8 +18274,8 @@ func (z *Slowness) Msgsize() (s int) {
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -17366,6 +18304,18 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Orphaned == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Source == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
+	if z.Hold == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
+	if z.Part == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -17449,6 +18399,29 @@ func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Orphaned"
 			o = append(o, 0xa8, 0x4f, 0x72, 0x70, 0x68, 0x61, 0x6e, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Orphaned)
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Source"
+			o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+			if z.Source == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Source.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Source")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Hold"
+			o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
+			o = msgp.AppendBool(o, z.Hold)
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "Part"
+			o = append(o, 0xa4, 0x50, 0x61, 0x72, 0x74)
+			o = msgp.AppendBool(o, z.Part)
 		}
 	}
 	return
@@ -17599,6 +18572,35 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Orphaned")
 				return
 			}
+		case "Source":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Source = nil
+			} else {
+				if z.Source == nil {
+					z.Source = new(base.SourcePosition)
+				}
+				bts, err = z.Source.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Source")
+					return
+				}
+			}
+		case "Hold":
+			z.Hold, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hold")
+				return
+			}
+		case "Part":
+			z.Part, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Part")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -17621,7 +18623,13 @@ func (z *Snapshot) Msgsize() (s int) {
 	for za0002 := range z.Expiries {
 		s += 1 + 5 + z.Expiries[za0002].Node.Msgsize() + 3 + msgp.TimeSize
 	}
-	s += 9 + msgp.BoolSize
+	s += 9 + msgp.BoolSize + 7
+	if z.Source == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Source.Msgsize()
+	}
+	s += 5 + msgp.BoolSize + 5 + msgp.BoolSize
 	return
 }
 
@@ -17629,8 +18637,8 @@ func (z *Snapshot) Msgsize() (s int) {
 func (z *SnapshotSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Firing == nil {
 		zb0001Len--
@@ -17639,6 +18647,10 @@ func (z *SnapshotSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Origin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Hold == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -17687,6 +18699,11 @@ func (z *SnapshotSpec) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Hold"
+			o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
+			o = msgp.AppendBool(o, z.Hold)
 		}
 	}
 	return
@@ -17810,6 +18827,12 @@ func (z *SnapshotSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Hold":
+			z.Hold, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hold")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -17840,6 +18863,453 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 	} else {
 		s += z.Origin.Msgsize()
 	}
+	s += 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Source) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Released == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Tables"
+		o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+		for za0001 := range z.Tables {
+			o = msgp.AppendString(o, z.Tables[za0001])
+		}
+		// string "Created"
+		o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
+		o, err = z.Created.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Created")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Released"
+			o = append(o, 0xa8, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Released)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Tables":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables")
+				return
+			}
+			if cap(z.Tables) >= int(zb0002) {
+				z.Tables = (z.Tables)[:zb0002]
+			} else {
+				z.Tables = make([]string, zb0002)
+			}
+			for za0001 := range z.Tables {
+				z.Tables[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tables", za0001)
+					return
+				}
+			}
+		case "Created":
+			bts, err = z.Created.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Created")
+				return
+			}
+		case "Released":
+			z.Released, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Released")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Source) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Tables {
+		s += msgp.StringPrefixSize + len(z.Tables[za0001])
+	}
+	s += 8 + z.Created.Msgsize() + 9 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SourceQuery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Name == "" {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.Note == false {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "Name"
+			o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+			o = msgp.AppendString(o, z.Name)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Note"
+			o = append(o, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
+			o = msgp.AppendBool(o, z.Note)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SourceQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Note":
+			z.Note, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Note")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SourceQuery) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SourceReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Note == "" {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Source"
+		o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+		o, err = z.Source.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		// string "Following"
+		o = append(o, 0xa9, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x69, 0x6e, 0x67)
+		o, err = z.Following.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Following")
+			return
+		}
+		// string "Due"
+		o = append(o, 0xa3, 0x44, 0x75, 0x65)
+		o = msgp.AppendTime(o, z.Due)
+		// string "Pinned"
+		o = append(o, 0xa6, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Pinned)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Note"
+			o = append(o, 0xa4, 0x4e, 0x6f, 0x74, 0x65)
+			o = msgp.AppendString(o, z.Note)
+		}
+		// string "Now"
+		o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
+		o, err = z.Now.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Now")
+			return
+		}
+		// string "WallTime"
+		o = append(o, 0xa8, 0x57, 0x61, 0x6c, 0x6c, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendTime(o, z.WallTime)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SourceReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Source":
+			bts, err = z.Source.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
+		case "Following":
+			bts, err = z.Following.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Following")
+				return
+			}
+		case "Due":
+			z.Due, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Due")
+				return
+			}
+		case "Pinned":
+			z.Pinned, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pinned")
+				return
+			}
+		case "Note":
+			z.Note, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Note")
+				return
+			}
+		case "Now":
+			bts, err = z.Now.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Now")
+				return
+			}
+		case "WallTime":
+			z.WallTime, bts, err = msgp.ReadTimeBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WallTime")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SourceReport) Msgsize() (s int) {
+	s = 1 + 7 + z.Source.Msgsize() + 10 + z.Following.Msgsize() + 4 + msgp.TimeSize + 7 + msgp.BoolSize + 5 + msgp.StringPrefixSize + len(z.Note) + 4 + z.Now.Msgsize() + 9 + msgp.TimeSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SourceWrite) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Whole == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Source"
+		o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+		o = msgp.AppendString(o, z.Source)
+		// string "Turn"
+		o = append(o, 0xa4, 0x54, 0x75, 0x72, 0x6e)
+		o, err = z.Turn.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Turn")
+			return
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Whole"
+			o = append(o, 0xa5, 0x57, 0x68, 0x6f, 0x6c, 0x65)
+			if z.Whole == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Whole.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Whole")
+					return
+				}
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SourceWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Source":
+			z.Source, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
+		case "Turn":
+			bts, err = z.Turn.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Turn")
+				return
+			}
+		case "Whole":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Whole = nil
+			} else {
+				if z.Whole == nil {
+					z.Whole = new(base.Position)
+				}
+				bts, err = z.Whole.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Whole")
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SourceWrite) Msgsize() (s int) {
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Source) + 5 + z.Turn.Msgsize() + 6
+	if z.Whole == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Whole.Msgsize()
+	}
 	return
 }
 
@@ -17847,8 +19317,8 @@ func (z *SnapshotSpec) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Removed == nil {
 		zb0001Len--
@@ -17897,6 +19367,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Trail == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.Following == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -18052,6 +19526,18 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Trail.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Trail")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "Following"
+			o = append(o, 0xa9, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x69, 0x6e, 0x67)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Following)))
+			for za0007 := range z.Following {
+				o, err = z.Following[za0007].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Following", za0007)
 					return
 				}
 			}
@@ -18301,6 +19787,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Following":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Following")
+				return
+			}
+			if cap(z.Following) >= int(zb0010) {
+				z.Following = (z.Following)[:zb0010]
+			} else {
+				z.Following = make([]Following, zb0010)
+			}
+			for za0007 := range z.Following {
+				bts, err = z.Following[za0007].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Following", za0007)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -18344,6 +19849,10 @@ func (z *State) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Trail.Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0007 := range z.Following {
+		s += z.Following[za0007].Msgsize()
 	}
 	return
 }
@@ -18410,6 +19919,199 @@ func (z *StatedEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z StatedEnd) Msgsize() (s int) {
 	s = 1 + 5 + msgp.StringPrefixSize + len(z.Load) + 4 + msgp.StringPrefixSize + len(string(z.End))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.Text == "" {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.Serial == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Tables == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.Adopt == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Source"
+		o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+		o = msgp.AppendString(o, z.Source)
+		// string "Turn"
+		o = append(o, 0xa4, 0x54, 0x75, 0x72, 0x6e)
+		o, err = z.Turn.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Turn")
+			return
+		}
+		// string "Action"
+		o = append(o, 0xa6, 0x41, 0x63, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendString(o, string(z.Action))
+		// string "Position"
+		o = append(o, 0xa8, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Position.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Text"
+			o = append(o, 0xa4, 0x54, 0x65, 0x78, 0x74)
+			o = msgp.AppendString(o, z.Text)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Serial"
+			o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x61, 0x6c)
+			o = msgp.AppendUint64(o, z.Serial)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Tables"
+			o = append(o, 0xa6, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+			for za0001 := range z.Tables {
+				o = msgp.AppendString(o, z.Tables[za0001])
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Adopt"
+			o = append(o, 0xa5, 0x41, 0x64, 0x6f, 0x70, 0x74)
+			o = msgp.AppendBool(o, z.Adopt)
+		}
+		// string "TS"
+		o = append(o, 0xa2, 0x54, 0x53)
+		o, err = z.TS.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TS")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Source":
+			z.Source, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
+		case "Turn":
+			bts, err = z.Turn.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Turn")
+				return
+			}
+		case "Action":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Action")
+					return
+				}
+				z.Action = Action(zb0002)
+			}
+		case "Position":
+			bts, err = z.Position.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+		case "Text":
+			z.Text, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Text")
+				return
+			}
+		case "Serial":
+			z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Serial")
+				return
+			}
+		case "Tables":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables")
+				return
+			}
+			if cap(z.Tables) >= int(zb0003) {
+				z.Tables = (z.Tables)[:zb0003]
+			} else {
+				z.Tables = make([]string, zb0003)
+			}
+			for za0001 := range z.Tables {
+				z.Tables[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tables", za0001)
+					return
+				}
+			}
+		case "Adopt":
+			z.Adopt, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Adopt")
+				return
+			}
+		case "TS":
+			bts, err = z.TS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TS")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Step) Msgsize() (s int) {
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Source) + 5 + z.Turn.Msgsize() + 7 + msgp.StringPrefixSize + len(string(z.Action)) + 9 + z.Position.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Text) + 7 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Tables {
+		s += msgp.StringPrefixSize + len(z.Tables[za0001])
+	}
+	s += 6 + msgp.BoolSize + 3 + z.TS.Msgsize()
 	return
 }
 
@@ -19089,8 +20791,8 @@ func (z *Trail) Msgsize() (s int) {
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.LostRows == nil {
 		zb0001Len--
@@ -19100,8 +20802,12 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Sources == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -19200,6 +20906,18 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.LostOutcomes)))
 			for za0005 := range z.LostOutcomes {
 				o = msgp.AppendString(o, z.LostOutcomes[za0005])
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "Sources"
+			o = append(o, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Sources)))
+			for za0006 := range z.Sources {
+				o, err = z.Sources[za0006].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources", za0006)
+					return
+				}
 			}
 		}
 	}
@@ -19414,6 +21132,25 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Sources":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sources")
+				return
+			}
+			if cap(z.Sources) >= int(zb0008) {
+				z.Sources = (z.Sources)[:zb0008]
+			} else {
+				z.Sources = make([]SourceReport, zb0008)
+			}
+			for za0006 := range z.Sources {
+				bts, err = z.Sources[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sources", za0006)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -19428,7 +21165,7 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
-	s = 1 + 15 + z.ClusterVersion.Msgsize() + 4 + z.Now.Msgsize() + 6 + z.Walls.Msgsize() + 6 + msgp.ArrayHeaderSize
+	s = 3 + 15 + z.ClusterVersion.Msgsize() + 4 + z.Now.Msgsize() + 6 + z.Walls.Msgsize() + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Nodes {
 		s += z.Nodes[za0001].Msgsize()
 	}
@@ -19447,6 +21184,10 @@ func (z *Usage) Msgsize() (s int) {
 	s += 13 + msgp.ArrayHeaderSize
 	for za0005 := range z.LostOutcomes {
 		s += msgp.StringPrefixSize + len(z.LostOutcomes[za0005])
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0006 := range z.Sources {
+		s += z.Sources[za0006].Msgsize()
 	}
 	return
 }
@@ -19561,8 +21302,8 @@ func (z *Verdict) Msgsize() (s int) {
 func (z *VerdictBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Verdicts == nil {
 		zb0001Len--
@@ -19579,6 +21320,10 @@ func (z *VerdictBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Watched == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Sources == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -19630,6 +21375,22 @@ func (z *VerdictBatch) MarshalMsg(b []byte) (o []byte, err error) {
 					o, err = z.Watched[za0004][za0005].MarshalMsg(o)
 					if err != nil {
 						err = msgp.WrapError(err, "Watched", za0004, za0005)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Sources"
+			o = append(o, 0xa7, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Sources)))
+			for za0006 := range z.Sources {
+				if z.Sources[za0006] == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.Sources[za0006].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Sources", za0006)
 						return
 					}
 				}
@@ -19752,6 +21513,36 @@ func (z *VerdictBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Sources":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sources")
+				return
+			}
+			if cap(z.Sources) >= int(zb0007) {
+				z.Sources = (z.Sources)[:zb0007]
+			} else {
+				z.Sources = make([]*SourceWrite, zb0007)
+			}
+			for za0006 := range z.Sources {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Sources[za0006] = nil
+				} else {
+					if z.Sources[za0006] == nil {
+						z.Sources[za0006] = new(SourceWrite)
+					}
+					bts, err = z.Sources[za0006].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Sources", za0006)
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -19785,20 +21576,37 @@ func (z *VerdictBatch) Msgsize() (s int) {
 			s += z.Watched[za0004][za0005].Msgsize()
 		}
 	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0006 := range z.Sources {
+		if z.Sources[za0006] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Sources[za0006].Msgsize()
+		}
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *VerdictReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.TS.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "TS")
 		return
 	}
 	o = msgp.AppendBool(o, z.TooOld)
+	if z.Refusal == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Refusal.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusal")
+			return
+		}
+	}
 	return
 }
 
@@ -19827,6 +21635,25 @@ func (z *VerdictReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Refusal = nil
+		} else {
+			if z.Refusal == nil {
+				z.Refusal = new(base.Error)
+			}
+			bts, err = z.Refusal.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refusal")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -19842,14 +21669,19 @@ func (z *VerdictReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VerdictReply) Msgsize() (s int) {
 	s = 1 + z.TS.Msgsize() + msgp.BoolSize
+	if z.Refusal == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Refusal.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *VerdictRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Txn.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Txn")
@@ -19873,6 +21705,15 @@ func (z *VerdictRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Watched[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Watched", za0001)
+			return
+		}
+	}
+	if z.Source == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Source.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
 			return
 		}
 	}
@@ -19961,6 +21802,25 @@ func (z *VerdictRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Source = nil
+		} else {
+			if z.Source == nil {
+				z.Source = new(SourceWrite)
+			}
+			bts, err = z.Source.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -19978,6 +21838,11 @@ func (z *VerdictRequest) Msgsize() (s int) {
 	s = 1 + z.Txn.Msgsize() + msgp.BoolSize + z.Floor.Msgsize() + z.Expires.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Ranges) + msgp.ArrayHeaderSize
 	for za0001 := range z.Watched {
 		s += z.Watched[za0001].Msgsize()
+	}
+	if z.Source == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Source.Msgsize()
 	}
 	return
 }

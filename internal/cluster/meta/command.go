@@ -120,6 +120,12 @@ type Command struct {
 	AdvanceBackup *AdvanceBackup `msg:",omitempty" since:"6"`
 	DeleteBackup  string         `msg:",omitempty" since:"6"`
 	KeepSettings  bool           `msg:",omitempty" since:"6"` // goes with Cut: see [Settings]
+
+	OpenSource    *OpenSource    `msg:",omitempty" since:"6"`
+	Step          *Step          `msg:",omitempty" since:"6"`
+	Aim           *Aim           `msg:",omitempty" since:"6"`
+	ReleaseSource *ReleaseSource `msg:",omitempty" since:"6"`
+	DeleteSource  string         `msg:",omitempty" since:"6"`
 }
 
 // FinishPin records what the ranges reported of an instant, and who will use it.
@@ -150,6 +156,8 @@ type SnapshotSpec struct {
 	Lease  time.Duration
 	Firing *Firing `msg:",omitempty"` // nil for a user's snapshot
 	Origin *Origin `msg:",omitempty"` // nil for a schedule's
+	// Hold says that it is for a follower that is about to split its tables.
+	Hold bool `msg:",omitempty" since:"6"`
 }
 
 // EndExport ends an export, if it has not ended.
@@ -213,6 +221,8 @@ type Result struct {
 	Answering *Answering `msg:",omitempty"`
 	// Altered answers an [AlterTable].
 	Altered *Altered `msg:",omitempty" since:"5"`
+	// Moved goes with an Err that a change of a source has caused, and that a new try may not meet.
+	Moved bool `msg:",omitempty" since:"6"`
 }
 
 // Altered is a table as a change of its columns left it.

@@ -52,6 +52,8 @@ func (m *Machine) doomed(c *Command) ETag {
 		return m.keyNamed(c.changedKey()).ETag()
 	case c.DeleteSnapshot != "" && m.liveSnapshot(c.DeleteSnapshot) != nil:
 		return m.liveSnapshot(c.DeleteSnapshot).ETag()
+	case c.DeleteSource != "" && m.Catalog.Source(c.DeleteSource) != nil:
+		return m.Catalog.Source(c.DeleteSource).ETag()
 	case c.DeleteSchedule != "" && m.Catalog.Schedule(c.DeleteSchedule) != nil:
 		return m.Catalog.Schedule(c.DeleteSchedule).ETag()
 	}

@@ -65,6 +65,7 @@ func (m *Machine) vetExport(spec *ExportSpec) (base.TableID, *Result) {
 		if refusal != nil {
 			return 0, refusal
 		}
+		s = m.partWith(s, spec.Table)
 		then := m.tableIn(s, spec.Table)
 		if then == nil {
 			return 0, notCovered(s, spec.Table)
@@ -73,6 +74,10 @@ func (m *Machine) vetExport(spec *ExportSpec) (base.TableID, *Result) {
 			return 0, refusal
 		}
 		tables[0], ts = *then, s.TS
+	} else if hold, refusal := m.standIn(spec.Table); refusal != nil {
+		return 0, refusal
+	} else if hold != nil {
+		tables[0], ts = *m.tableIn(hold, spec.Table), hold.TS
 	}
 	return tables[0], m.vetRecipe(spec, tables[0], ts)
 }
@@ -120,9 +125,16 @@ func (m *Machine) claim(c Claim, ts base.Timestamp) Result {
 		return *answer
 	}
 	var named *Snapshot
+	var source *base.SourcePosition
 	if c.Export != nil && c.Export.Snapshot != "" {
 		named, _ = m.snapshotToExport(c.Export.Snapshot)
-		ts = named.TS
+		named = m.partWith(named, c.Export.Table)
+		ts, source = named.TS, named.Source
+	} else {
+		ts, source, answer = m.placeClaim(c, ts)
+	}
+	if answer != nil {
+		return *answer
 	}
 	if slices.ContainsFunc(tables, func(id base.TableID) bool { return m.Catalog.Pinned(ts, id) == nil }) {
 		return abandoned()
@@ -132,22 +144,25 @@ func (m *Machine) claim(c Claim, ts base.Timestamp) Result {
 	}
 	m.changed()
 	if c.Snapshot != nil {
-		return m.createSnapshot(c, ts, tables)
+		return m.createSnapshot(c, ts, tables, source)
 	}
-	result := eachExport(c, func(spec *ExportSpec) Export { return m.createExport(c, spec, ts, named) })
+	result := eachExport(c, func(spec *ExportSpec) Export { return m.createExport(c, spec, ts, named, source) })
 	result.Created = !c.Export.CountOnly
 	return result
 }
 
 // exportedTable returns the table of a spec that has been vetted. named is its snapshot, or nil.
 func (m *Machine) exportedTable(spec *ExportSpec, named *Snapshot) base.TableID {
+	if named == nil {
+		named, _ = m.standIn(spec.Table)
+	}
 	if named != nil {
 		return *m.tableIn(named, spec.Table)
 	}
 	return m.table(spec.Table).ID
 }
 
-func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, named *Snapshot) Export {
+func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, named *Snapshot, source *base.SourcePosition) Export {
 	table := m.exportedTable(spec, named)
 	e := Export{
 		ID: spec.ID, Owner: spec.Owner, OwnerName: m.key(spec.Owner).Name,
@@ -166,6 +181,9 @@ func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, nam
 		if m.Format >= LatenessSince {
 			e.Late = named.Lateness()
 		}
+	}
+	if source != nil {
+		e.Source, e.TakenAt = source, source.Time
 	}
 	if earlier, _ := m.earlierSnapshot(spec); earlier != nil {
 		e.Since = Earlier{Snapshot: earlier.Name, TS: earlier.TS, Needs: e.Needs}

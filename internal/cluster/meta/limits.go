@@ -44,6 +44,8 @@ func (c *Command) Defines() int {
 		return c.CreateKey.Msgsize()
 	case c.ChangeKey != nil:
 		return c.ChangeKey.Msgsize()
+	case c.OpenSource != nil:
+		return c.OpenSource.Msgsize()
 	case c.CreateSchedule != nil:
 		return c.CreateSchedule.Msgsize()
 	}
@@ -57,9 +59,10 @@ func (m *Machine) RoomFor(c *Command, pending int) *Result {
 	case c.CreateTable != nil && m.table(c.CreateTable.Definition.Name) != nil:
 	case c.CreateKey != nil && find(all.Keys, func(k Key) bool { return k.Name == c.CreateKey.Name }) != nil:
 	case c.BeginRestore != nil && m.hasBegun(c.BeginRestore):
+	case c.OpenSource != nil && all.Source(c.OpenSource.Name) != nil:
 	case c.ChangeKey != nil && !m.enlarges(c.ChangeKey):
 	case c.CreateSchedule != nil && all.Schedule(c.CreateSchedule.Name) != nil:
-	case sizeOf(all.Tables)+sizeOf(all.Closing)+sizeOf(all.Loads)+sizeOf(all.Keys)+sizeOf(all.Schedules)+pending > maxDefinedBytes:
+	case sizeOf(all.Tables)+sizeOf(all.Closing)+sizeOf(all.Loads)+sizeOf(all.Keys)+sizeOf(all.Schedules)+sizeOf(all.Sources)+pending > maxDefinedBytes:
 		return new(failure(base.BadRequest, "the definitions of the cluster's tables, keys and schedules would pass their limit of %d MiB: delete some first", maxDefinedBytes>>20))
 	}
 	return nil

@@ -42,6 +42,7 @@ const (
 	spentSpace         = statemachine.MetaSpace + "u"
 	trailSpace         = statemachine.MetaSpace + "t"
 	accountSpace       = statemachine.MetaSpace + "a"
+	noteSpace          = statemachine.MetaSpace + "f"
 )
 
 // State is the part of the meta group that is kept in memory and saved whole.
@@ -69,6 +70,9 @@ type State struct {
 	FailedLoads int `msg:",omitempty"` // how many have ended without finishing
 
 	Trail *Trail `msg:",omitempty" since:"5"`
+
+	// Following has one entry for each of the catalog's sources.
+	Following []Following `msg:",omitempty" since:"6"`
 }
 
 // Machine is the state machine. Only [Machine.Window], [Machine.Revoked] and [Machine.Logged] are safe for concurrent use.
@@ -232,6 +236,16 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.advanceBackup(c.AdvanceBackup)
 	case c.DeleteBackup != "":
 		return m.deleteBackup(c.DeleteBackup)
+	case c.OpenSource != nil:
+		return m.openSource(term, c.OpenSource)
+	case c.Step != nil:
+		return m.step(term, c.Step)
+	case c.Aim != nil:
+		m.aim(c.Aim)
+	case c.ReleaseSource != nil:
+		return m.askRelease(term, c.ReleaseSource)
+	case c.DeleteSource != "":
+		return m.deleteSource(term, c.DeleteSource)
 	case c.CreateSchedule != nil:
 		return m.createSchedule(*c.CreateSchedule)
 	case c.DeleteSchedule != "":

@@ -28,6 +28,8 @@ type Origin struct {
 
 	// FirstSent is the date of the request's first try, as clients see dates, or zero if its client has not said.
 	FirstSent base.Time `msg:",omitzero" since:"6"`
+	// Turn is set if the change is a follower's.
+	Turn *base.Turn `msg:",omitempty" since:"6"`
 }
 
 // Subject is the name that a change acts on, after its kind: `table "ledger"`.
@@ -56,6 +58,10 @@ func (c *Command) Subject() (s Subject, deletes bool) {
 		return subject("schedule", c.DeleteSchedule), true
 	case c.DeleteSnapshot != "":
 		return subject("snapshot", c.DeleteSnapshot), true
+	case c.OpenSource != nil:
+		return subject("source", c.OpenSource.Name), false
+	case c.DeleteSource != "":
+		return subject("source", c.DeleteSource), true
 	}
 	return "", false
 }
@@ -180,7 +186,10 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 		return failure(base.AlreadyExists, "the live snapshot %q has a name that the schedule may need: delete it, or choose another name", m.squatter(c.CreateSchedule).Name)
 	}
 	before := m.Catalog.Version
-	result := m.dispatch(term, c)
+	result := Result{Err: m.vetOwner(c)}
+	if result.Err == nil {
+		result = m.dispatch(term, c)
+	}
 	if c.Outcome != nil {
 		result = Result{Err: c.Outcome.Err, Snapshot: c.Outcome.Snapshot}
 	}

@@ -200,6 +200,7 @@ func (m *Machine) cut(term uint64, ts base.Timestamp, keepSettings bool) Result 
 		return abandoned()
 	}
 	m.pass(term, ts)
+	m.unreadyPin(ts).Sources = m.wholeSources()
 	if keepSettings {
 		m.keepSettings(m.unreadyPin(ts))
 	}
@@ -219,6 +220,7 @@ func (m *Machine) finishPin(c *FinishPin) Result {
 	for _, claim := range c.Claims {
 		result.Claims = append(result.Claims, m.claim(claim, c.TS))
 	}
+	pin.Sources = nil
 	m.endSurplusSnapshots() // only now, since trimming would drop tables that later claims need
 	m.trimPins()
 	return result
@@ -254,7 +256,7 @@ func (m *Machine) releaseUnneeded() {
 	}
 	var pins []Pin
 	for _, p := range m.Catalog.Pins {
-		kept := Pin{TS: p.TS, Ready: p.Ready, HasSettings: p.HasSettings}
+		kept := Pin{TS: p.TS, Ready: p.Ready, HasSettings: p.HasSettings, Sources: p.Sources}
 		for _, t := range p.Tables {
 			key := sectionsKey{p.TS, t.Table}
 			if from, needed := needs[key]; needed || !p.Ready {

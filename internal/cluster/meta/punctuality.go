@@ -41,6 +41,10 @@ func (m *Machine) vetDelay(spec *ExportSpec, s *Snapshot) *Result {
 		return nil
 	}
 	enough := (s.delay() + time.Second - 1).Truncate(time.Second)
-	return new(failure(base.SnapshotLate, `snapshot %q was taken %v late, so it may have writes from after its time: to accept that, pass --max-late %v, or "max_late_s": %d`,
-		s.Name, s.delay().Round(time.Millisecond), enough, enough/time.Second))
+	why := "so it may have writes from after its time"
+	if s.Source != nil {
+		why = "when its source's follower had come to that time"
+	}
+	return new(failure(base.SnapshotLate, `snapshot %q was taken %v late, %s: to accept that, pass --max-late %v, or "max_late_s": %d`,
+		s.Name, s.delay().Round(time.Millisecond), why, enough, enough/time.Second))
 }

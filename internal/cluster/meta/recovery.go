@@ -167,6 +167,12 @@ func (m *Machine) beginRecoveries(term uint64, plan []Recovery) Result {
 		})
 		m.Catalog.Recoveries = append(m.Catalog.Recoveries, r)
 	}
+	m.loseSources(func(source string) bool {
+		return slices.ContainsFunc(plan, func(r Recovery) bool {
+			t := find(m.Catalog.Tables, hasID(r.Table()))
+			return t != nil && m.Catalog.OwnerOf(t.Definition.Name) == source
+		})
+	})
 	m.updateRanges(news...)
 	m.changed()
 	m.noteRevocation()

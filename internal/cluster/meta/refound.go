@@ -64,6 +64,7 @@ func (m *Machine) Refound(d base.Descriptor, e Evidence) ([]TableFate, []OpenLoa
 	}
 	m.doubtUnseenTables(own)
 	m.endWatches(func(base.TableID) bool { return true })
+	m.loseSources(func(string) bool { return true })
 	m.LastNode, m.LastKey, m.Catalog.LastTable = m.LastNode+nodeLeap, m.LastKey+idLeap, m.Catalog.LastTable+idLeap
 	m.Catalog.Version += versionLeap
 	m.Catalog.Era = Era{m.Catalog.Era.Number + eraLeap, m.Now}

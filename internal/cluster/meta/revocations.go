@@ -29,6 +29,8 @@ func (c *Command) Revokes() (names []Subject) {
 		return []Subject{subject("table", c.AlterTable.Name)}
 	case c.DeleteTable != "":
 		return []Subject{subject("table", c.DeleteTable)}
+	case c.DeleteSource != "":
+		return []Subject{subject("source", c.DeleteSource)}
 	case c.FinishLoad != "":
 		return []Subject{subject("table", c.FinishLoad.Table())}
 	case c.FinishRestore != nil:

@@ -29,6 +29,8 @@ type Schedule struct {
 	Created time.Time
 	// Last is the time for which the latest snapshot was taken, or Created if there has been none.
 	Last time.Time
+	// Next is only for a source's schedule. If it is after Last, it is the time at which the source stops for the next snapshot.
+	Next *time.Time `msg:",omitempty" since:"6"`
 }
 
 // Firing makes a claim the snapshot of a schedule.
@@ -91,6 +93,9 @@ func (m *Machine) scheduleOwning(name string) (*Schedule, time.Time) {
 
 func (m *Machine) createSchedule(s Schedule) Result {
 	if _, refusal := m.tableIDs(s.Tables...); refusal != nil {
+		return *refusal
+	}
+	if refusal := soleOwner(s.Tables, m.Catalog.OwnerOf); refusal != nil {
 		return *refusal
 	}
 	switch old := m.Catalog.Schedule(s.Name); {

@@ -50,7 +50,7 @@ func (m *Machine) earlierSnapshot(spec *ExportSpec) (*Snapshot, *Result) {
 	if refusal != nil && refusal.Err.Code == base.SnapshotExpired {
 		refusal.Err.Message += ` (that is the snapshot in "since", so take a whole copy)`
 	}
-	return s, refusal
+	return m.partWith(s, spec.Table), refusal
 }
 
 // vetSince refuses a spec that asks for changes which there cannot be. It is of a table in a later snapshot.

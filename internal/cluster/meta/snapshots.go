@@ -36,7 +36,7 @@ func (m *Machine) hidden(name string, from *Key) bool {
 	if from == nil || from.Role != Partner {
 		return false
 	}
-	return IsRound(name) || !slices.ContainsFunc(m.tablesUnder(name), from.MayUse)
+	return IsRound(name) || isHoldName(name) || !slices.ContainsFunc(m.tablesUnder(name), from.MayUse)
 }
 
 // tablesUnder returns the tables of what an export would take a name to mean, or nil if they are not on record.
@@ -67,7 +67,7 @@ func (m *Machine) tableNames(ids []base.TableID) (names []string) {
 
 // recordEnd keeps why a snapshot has ended, and its tables, which say who may be told.
 func (m *Machine) recordEnd(s Snapshot, reason base.EndReason) {
-	if IsRound(s.Name) {
+	if IsRound(s.Name) || s.Hold || s.Part {
 		return
 	}
 	m.store.Set(endedSnapshotSpace+s.Name, []byte(reason))
@@ -101,21 +101,21 @@ func (m *Machine) vetSnapshot(spec *SnapshotSpec) ([]base.TableID, *Result) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	tables, refusal := m.tableIDs(spec.Tables...)
+	tables, refusal := m.presentTables(spec)
 	ofAll := len(spec.Tables) == 0
 	if ofAll {
 		tables = slices.Sorted(maps.Keys(index(m.Catalog.Tables, func(t *Table) base.TableID { return t.ID })))
 	}
 	switch existing := m.liveSnapshot(spec.Name); {
-	case refusal != nil:
+	case refusal != nil && (existing == nil || refusal.Err.Code != base.Unavailable): // one that exists needs no instant
 		return nil, refusal
-	case existing != nil && !ofAll && (len(existing.Tables) != len(tables) || slices.ContainsFunc(spec.Tables, func(name string) bool { return m.tableIn(existing, name) == nil })):
+	case existing != nil && !ofAll && (len(existing.Tables) != len(slices.Compact(slices.Sorted(slices.Values(spec.Tables)))) || slices.ContainsFunc(spec.Tables, func(name string) bool { return m.tableIn(existing, name) == nil })):
 		return nil, new(failure(base.AlreadyExists, "snapshot %q exists with other tables: choose another name", spec.Name))
 	case existing != nil:
 		return nil, &Result{Snapshot: new(*existing)}
 	case len(tables) == 0:
 		return nil, new(failure(base.TableNotFound, "there are no tables"))
-	case len(m.Catalog.Snapshots) >= maxSnapshots:
+	case len(m.Catalog.Snapshots) >= maxSnapshots && !spec.Hold:
 		return nil, new(failure(base.Busy, "the cluster is at its limit of %d named snapshots", maxSnapshots))
 	}
 	return tables, nil
@@ -142,9 +142,9 @@ func (m *Machine) vetSnapshotName(spec *SnapshotSpec) *Result {
 	return nil
 }
 
-func (m *Machine) createSnapshot(c Claim, ts base.Timestamp, tables []base.TableID) Result {
+func (m *Machine) createSnapshot(c Claim, ts base.Timestamp, tables []base.TableID, source *base.SourcePosition) Result {
 	s := Snapshot{
-		Name: c.Snapshot.Name, TS: ts, Tables: tables, TakenAt: c.TakenAt,
+		Name: c.Snapshot.Name, TS: ts, Tables: tables, TakenAt: c.TakenAt, Source: source, Hold: c.Snapshot.Hold,
 		Deadline: m.Now.Add(c.Snapshot.Lease), ExpiresAt: c.WallTime.Add(c.Snapshot.Lease), Leeway: c.Leeway,
 		Expiries: m.walls.expiries(c.WallTime, c.Leeway, c.Snapshot.Lease),
 	}
@@ -152,7 +152,11 @@ func (m *Machine) createSnapshot(c Claim, ts base.Timestamp, tables []base.Table
 		s.Schedule = firing.Schedule
 		m.Catalog.Schedule(s.Schedule).Last = firing.Due
 	}
-	m.Catalog.Snapshots = append(m.Catalog.Snapshots, s)
+	var parts []Snapshot
+	if len(c.Snapshot.Tables) == 0 {
+		parts = m.divide(&s)
+	}
+	m.Catalog.Snapshots = append(append(m.Catalog.Snapshots, s), parts...)
 	m.beginCopies(&s)
 	result := Result{Snapshot: &s, Created: true}
 	if o := c.Snapshot.Origin; o != nil {
@@ -177,6 +181,7 @@ func (m *Machine) endSnapshots(reason base.EndReason, match func(Snapshot) bool)
 	if !slices.ContainsFunc(m.Catalog.Snapshots, match) {
 		return
 	}
+	match = m.withParts(match)
 	for _, s := range m.Catalog.Snapshots {
 		if !match(s) {
 			continue

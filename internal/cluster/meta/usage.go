@@ -24,6 +24,8 @@ type Usage struct {
 	// These name, in order, the tables that serve in part, and need a recovery: for rows that no voter can read, or for a lost range of a table that they have replaced.
 	LostRows     []string `msg:",omitempty" since:"5"`
 	LostOutcomes []string `msg:",omitempty" since:"5"`
+
+	Sources []SourceReport `msg:",omitempty" since:"6"`
 }
 
 // Backlog is what repair has yet to copy.

@@ -29,6 +29,8 @@ type VerdictRequest struct {
 	Ranges []byte `msg:",omitempty" since:"5"`
 	// Watched has those of its tables that a load watches, by a catalog no older than Catalog.
 	Watched []base.TableID `msg:",omitempty" since:"6"`
+	// Source is set if it is a follower's.
+	Source *SourceWrite `msg:",omitempty" since:"6"`
 }
 
 // VerdictReply answers a request with the verdict that stands.
@@ -36,6 +38,8 @@ type VerdictReply struct {
 	TS base.Timestamp // zero for an abort
 	// TooOld says that the attempt began before the [Verdicts.Horizon]. It will never commit from now on, and may have long ago.
 	TooOld bool
+	// Refusal is why a follower's attempt has just been aborted, if its next would be too.
+	Refusal *base.Error `msg:",omitempty" since:"6"`
 }
 
 // VerdictBatch is a batch of requests, as it is logged.
@@ -48,6 +52,8 @@ type VerdictBatch struct {
 	Ranges [][]byte `msg:",omitempty" since:"5"`
 	// Watched likewise has the [VerdictRequest.Watched] of each.
 	Watched [][]base.TableID `msg:",omitempty" since:"6"`
+	// Sources likewise has the [VerdictRequest.Source] of each.
+	Sources []*SourceWrite `msg:",omitempty" since:"6"`
 }
 
 // Commits are kept in memory, since nearly all are finished within a second. One that has outlasted inMemory moves to the store.
@@ -69,6 +75,10 @@ func (m *Machine) NewVerdictBatch(term uint64, first base.Timestamp, requests []
 			if len(p.Watched) > 0 {
 				h.Watched = slices.Grow(h.Watched, len(requests)-len(h.Watched))[:i+1]
 				h.Watched[i] = p.Watched
+			}
+			if p.Source != nil {
+				h.Sources = slices.Grow(h.Sources, len(requests)-len(h.Sources))[:i+1]
+				h.Sources[i] = p.Source
 			}
 		}
 	}
@@ -97,6 +107,14 @@ func (m *Machine) hear(term uint64, h *VerdictBatch) Result {
 		case v.Txn.Began < m.Verdicts.Horizon:
 			replies[i].TooOld = true
 		case term == h.Term && v.TS > m.Verdicts.Highest && !slices.ContainsFunc(watched, m.Catalog.Deleted): // a swap may have come since the batch was made
+			commits := true
+			if i < len(h.Sources) && h.Sources[i] != nil {
+				commits, replies[i].Refusal = m.takeWrite(h.Sources[i], v.TS)
+			}
+			if !commits {
+				m.record(ranges.Verdict{Txn: v.Txn})
+				continue
+			}
 			m.trace(v, marks)
 			if len(watched) > 0 {
 				m.endWatches(func(id base.TableID) bool { return slices.Contains(watched, id) })

@@ -32,6 +32,7 @@ type OpenTable struct {
 	Schema    *schema.Table
 	Succeeded base.Time // see [Table]
 	ETag      ETag
+	Source    string // that owns it, if any
 
 	Withheld bool // see [Catalog.Withholds]
 	// Predecessors are the tables that it has replaced, as long as they have ranges.
@@ -71,6 +72,7 @@ func NewView(c Catalog) *View {
 	}
 	for _, t := range c.Tables {
 		named := open(t)
+		named.Source = c.OwnerOf(t.Definition.Name)
 		named.named, named.Withheld, v.tables[t.Definition.Name] = true, c.Withholds(t), named
 	}
 	for _, l := range c.Loads {

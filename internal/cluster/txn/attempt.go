@@ -152,6 +152,9 @@ func (a *attempt) decide(ctx context.Context, request meta.VerdictRequest) (base
 		case err == nil:
 			a.doubt = a.doubt || doubt && verdict.TooOld
 			a.withdraw(ctx)
+			if verdict.Refusal != nil {
+				return 0, a.refuse(verdict.Refusal)
+			}
 			return a.retry(errGivenUp)
 		case !doubt && errors.Is(err, ErrNotApplied):
 			a.withdraw(ctx)

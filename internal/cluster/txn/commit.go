@@ -35,6 +35,7 @@ type transaction struct {
 	makeRoom  func(int64) error
 	overtime  func() (context.Context, context.CancelFunc)
 	refused   *Refusal
+	source    *meta.SourceWrite
 	// receipts are the keys under which its tables keep its outcome, if it has a repeat.
 	receipts []base.Key
 
@@ -79,7 +80,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	}
 	t := &transaction{
 		Coordinator: c, writes: writes, anchor: req.Ops[0].Key, repeat: req.Repeat, wanted: req.Wanted, began: c.cluster.Now(), lockWait: req.LockWait,
-		expires: req.Expires, check: req.Check, isWatched: req.IsWatched, makeRoom: req.MakeRoom, overtime: req.Overtime, allowance: firstAllowance(req.Ops), refused: req.Refusal,
+		expires: req.Expires, check: req.Check, isWatched: req.IsWatched, makeRoom: req.MakeRoom, overtime: req.Overtime, allowance: firstAllowance(req.Ops), refused: req.Refusal, source: req.Source,
 		age: ranges.Age(max(c.cluster.Now().Add(-req.Waited), 0)) + ranges.Age(c.cluster.Random()%ageNoise) + 1,
 	}
 	t.receipts, t.altered = receiptKeys(req.Ops), alteredIn(req.Ops)
@@ -87,7 +88,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 		return ts, err
 	}
 	defer t.leaveLine()
-	for t.refused == nil && len(byRange(c.cluster, writes)) == 1 {
+	for t.refused == nil && t.source == nil && len(byRange(c.cluster, writes)) == 1 {
 		if ts, err := t.onePhase(ctx); !errors.Is(err, errRetry) {
 			return ts, err
 		}
@@ -268,7 +269,7 @@ func (t *transaction) twoPhase(ctx context.Context) (base.Timestamp, error) {
 		ctx, cancel = t.overtime()
 		defer cancel()
 	}
-	return a.decide(ctx, meta.VerdictRequest{Txn: a.id, Commit: true, Floor: max(a.floor, a.above), Expires: t.expires, Catalog: checked, Ranges: a.marks, Watched: watched})
+	return a.decide(ctx, meta.VerdictRequest{Txn: a.id, Commit: true, Floor: max(a.floor, a.above), Expires: t.expires, Catalog: checked, Ranges: a.marks, Watched: watched, Source: t.source})
 }
 
 // mayRecord returns why a failure must not be recorded now, if it would be. Its outcome is kept by the time that it is filed under, so the clock must be right.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -82,6 +83,8 @@ type Request struct {
 	Check func(base.TableID) error
 	// IsWatched, if not nil, says whether a load watches a table, by the node's present catalog. A commit to such a table needs a verdict.
 	IsWatched func(base.TableID) bool
+	// Source is set if it is a follower's. It then commits only by a verdict, which judges that.
+	Source *meta.SourceWrite
 	// FormerKeys, if not nil, gives a row's keys in the tables that its own has lately replaced.
 	FormerKeys func(base.Key) []base.Key
 	// MakeRoom, if not nil, is called with no locks held, before an attempt that may hold more bytes of stored rows

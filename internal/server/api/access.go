@@ -73,7 +73,7 @@ func (s *server) standing(key *meta.Key) error {
 	return err
 }
 
-// stillHas returns an error if a table that a call looked up, or the call's key, has been deleted since, or if the key has lost the table, or the table's columns have changed.
+// stillHas returns an error if a table that a call looked up, or the call's key, has been deleted since, or if the key has lost the table, or the table's columns or owner have changed.
 func (s *server) stillHas(c *call, table base.TableID) error {
 	view, err := s.Cluster.View()
 	switch {
@@ -85,7 +85,7 @@ func (s *server) stillHas(c *call, table base.TableID) error {
 		return base.Errorf(base.TableNotFound, "table %q has been deleted or replaced", c.view.TableByID(table).Schema.Definition().Name)
 	case !view.Key(c.key.Hash).MayUse(view.TableByID(table).Schema.Definition().Name):
 		return mayNotUse(c.key, view.TableByID(table).Schema.Definition().Name)
-	case view.TableByID(table).Schema.Revision() != c.view.TableByID(table).Schema.Revision():
+	case view.TableByID(table).Schema.Revision() != c.view.TableByID(table).Schema.Revision(), view.TableByID(table).Source != c.view.TableByID(table).Source:
 		return base.ErrColumnsChanged
 	}
 	return nil
@@ -182,7 +182,7 @@ func (s *server) onCurrentTables(c *call, work func() error) error {
 	for try := 1; ; try++ {
 		seen := c.view
 		err := work()
-		if code := base.CodeOf(err); code != base.TableNotFound && code != base.BadRequest && !errors.Is(err, base.ErrColumnsChanged) {
+		if code := base.CodeOf(err); code != base.TableNotFound && code != base.BadRequest && code != base.SourceOwned && code != base.Deposed && !errors.Is(err, base.ErrColumnsChanged) {
 			return err
 		}
 		if err := s.refresh(c); err != nil {
@@ -211,7 +211,9 @@ func (c *call) tablesChangedSince(seen *meta.View) bool {
 	return false
 }
 
-func sameTable(a, b *meta.OpenTable) bool { return a == b || a != nil && b != nil && a.ETag == b.ETag }
+func sameTable(a, b *meta.OpenTable) bool {
+	return a == b || a != nil && b != nil && a.ETag == b.ETag && a.Source == b.Source
+}
 
 // findExport returns any export that ever existed. If it is active, this node's view has it.
 // It asks the meta leader, since a node that was frozen with its clocks cannot tell how old its view is.

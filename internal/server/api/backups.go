@@ -1,6 +1,7 @@
 package api
 
 import (
+	"reflect"
 	"slices"
 
 	"github.com/quarrytide/tidemark/client"
@@ -103,22 +104,58 @@ func describeInstant(v *meta.View, s meta.Snapshot, settings meta.Settings) (cli
 			client.ScheduleRequest{Name: r.Name, Tables: r.Tables, Cron: r.Cron, TimeZone: r.TimeZone, LeaseSeconds: new(r.Lease.Seconds())})
 	}
 	held := map[string]bool{}
-	for _, id := range s.Tables {
-		pinned := v.Pinned(s.TS, id)
-		if pinned == nil {
-			return b, base.Expired(base.EndReleased)
+	parts := slices.DeleteFunc(slices.Clone(v.Snapshots), func(part meta.Snapshot) bool { return !part.Part || part.Name != s.Name })
+	for _, part := range append(parts, s) {
+		for _, id := range part.Tables {
+			table, err := describeHeld(v, part, id)
+			if err != nil {
+				return b, err
+			}
+			held[table.Definition.Name], b.Tables = true, append(b.Tables, table)
+			if part.Part && !hasColumnsOf(v, part.TS, id) {
+				dropGrantsOn(b.Settings.Keys, table.Definition.Name)
+			}
 		}
-		text := pinned.Totals.In[base.NDJSON]
-		table := client.BackupTable{Definition: v.SchemaAt(s.TS, id).Definition(), Rows: pinned.Totals.Rows, Bytes: text.Bytes}
-		if pinned.Unconverted == 0 {
-			table.Checksum = client.FormatChecksum(text.Checksum)
+	}
+	for _, source := range v.Sources {
+		if !source.Released && !slices.ContainsFunc(source.Tables, func(table string) bool { return held[table] }) {
+			b.MissingSources = append(b.MissingSources, source.Name)
 		}
-		held[table.Definition.Name], b.Tables = true, append(b.Tables, table)
 	}
 	b.Settings = b.Settings.Without(func(table string) bool {
 		return !held[table] && v.Table(table) != nil && slices.Contains(settings.Tables, v.Table(table).ID)
 	})
 	return b, nil
+}
+
+func describeHeld(v *meta.View, s meta.Snapshot, id base.TableID) (client.BackupTable, error) {
+	pinned := v.Pinned(s.TS, id)
+	if pinned == nil {
+		return client.BackupTable{}, base.Expired(base.EndReleased)
+	}
+	text := pinned.Totals.In[base.NDJSON]
+	table := client.BackupTable{Definition: v.SchemaAt(s.TS, id).Definition(), Rows: pinned.Totals.Rows, Bytes: text.Bytes}
+	if pinned.Unconverted == 0 {
+		table.Checksum = client.FormatChecksum(text.Checksum)
+	}
+	if s.Part {
+		table.Source, table.SnapshotTS = describePosition(s.Source), s.TS
+	}
+	return table, nil
+}
+
+// hasColumnsOf reports whether the present table of a name has the columns that it had at an instant.
+func hasColumnsOf(v *meta.View, ts base.Timestamp, id base.TableID) bool {
+	then := v.SchemaAt(ts, id)
+	now := v.Table(then.Definition().Name)
+	return now != nil && reflect.DeepEqual(now.Schema.Definition(), then.Definition()) && (now.Schema.Revision() == then.Revision() || now.ID != id && now.Schema.Revision() == 0)
+}
+
+// dropGrantsOn is for a source that is taken from before a change of columns. The names in a grant could mean other columns there, and yet the backup must not wait for the follower.
+func dropGrantsOn(keys []client.HashedKey, table string) {
+	for i := range keys {
+		keys[i].Grants = slices.DeleteFunc(keys[i].Grants, func(g client.Grant) bool { return g.Table == table })
+	}
 }
 
 func describeHashed(k meta.Key) client.HashedKey {

@@ -27,6 +27,9 @@ type change struct {
 	dated          bool      // its client gave the time
 	sent           base.Time // a request with no date counts as sent when it came
 	firstSent      base.Time // a date as clients see it, or zero if that of the first try is not known
+	// These are set if it is a follower's.
+	turn  *base.Turn
+	whole *base.Position
 }
 
 // identify reads the headers of a request that changes something. Call it before waiting for anything, such as the body.
@@ -40,6 +43,10 @@ func (s *server) identify(c *call) (change, error) {
 			return ch, base.Errorf(base.BadRequest, "the request has several %s headers: give only one", name)
 		}
 	}
+	var err error
+	if ch.turn, ch.whole, err = c.readTurn(); err != nil {
+		return ch, err
+	}
 	if c.r.Header[base.SentHeader] != nil {
 		date, err := s.pastDate(c, base.SentHeader)
 		if err != nil {
@@ -47,7 +54,6 @@ func (s *server) identify(c *call) (change, error) {
 		}
 		ch.sent, ch.dated = c.view.Era.TimeOf(date), true
 	}
-	var err error
 	if c.r.Header[base.FirstSentHeader] != nil { // one from the future could pass for later than a recovery that has yet to come
 		ch.firstSent, err = s.pastDate(c, base.FirstSentHeader)
 	} else if ch.idempotencyKey == "" && c.view != nil { // only this node can repeat it
@@ -162,7 +168,7 @@ func (c *call) origin(settings ...any) *meta.Origin {
 	if id == "" {
 		id = rand.Text() // for this node's own retries
 	}
-	o := &meta.Origin{ID: []byte(id), Key: c.key.ID, Sent: c.change.sent, Doubted: c.mayBeRetried()}
+	o := &meta.Origin{ID: []byte(id), Key: c.key.ID, Sent: c.change.sent, Doubted: c.mayBeRetried(), Turn: c.change.turn}
 	if c.view.ClusterVersion >= meta.FirstSentSince {
 		o.FirstSent = c.change.firstSent
 	}

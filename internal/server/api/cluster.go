@@ -23,6 +23,7 @@ type Cluster interface {
 	LoadParts
 	Backups
 	Restores
+	Sources
 	Recoveries
 	Administration
 	Maintenance

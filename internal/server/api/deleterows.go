@@ -50,6 +50,9 @@ func (s *server) deleteRows(c *call) error {
 	if err != nil {
 		return err
 	}
+	if t.Source != "" {
+		return meta.ErrOwned(name, t.Source)
+	}
 	table := &purgedTable{server: s, call: c, id: t.ID, known: c.view, began: time.Now(), details: []any{"table", name, "where", slice.Where}}
 	step := &purge.Step{Table: table, DryRun: req.DryRun, Pinned: purge.LastPin(&c.view.Catalog, t.ID)}
 	if step.Selection, err = t.Schema.Select(slice); err != nil {

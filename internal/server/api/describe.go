@@ -93,7 +93,7 @@ func (s *server) describeExport(c *call, e *meta.Export, usage *meta.Usage) clie
 		Encoder: string(e.Encoder), State: stateOf(e), Reason: string(e.Ended),
 		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, LateSeconds: lateSeconds(e.Late), ExpiresAt: e.ExpiresAt.UTC(),
 		SHA256: e.SHA256, Verified: e.Verified, StorageBudgetBytes: e.Budget, ConfirmedBytes: e.Confirmed, SentBytes: e.Confirmed,
-		Since: e.Since.Snapshot, SinceTS: e.Since.TS,
+		Since: e.Since.Snapshot, SinceTS: e.Since.TS, Source: describePosition(e.Source),
 	}
 	if e.Sized() {
 		d.Rows, d.Bytes, d.Checksum, d.URLs = e.Rows, e.Size.Bytes, checksumText(e.Size), s.downloadURLs(c.view, e)

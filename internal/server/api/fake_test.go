@@ -18,7 +18,8 @@ import (
 // fakeCluster keeps a real catalog, and records the calls that would change rows.
 type fakeCluster struct {
 	*exporttest.Node
-	data *exporttest.Cluster
+	Sources // never called, since it has none
+	data    *exporttest.Cluster
 
 	mu      sync.Mutex
 	stale   *meta.View // if set, View gives it until the next Refresh

@@ -68,7 +68,7 @@ func (s *server) signManifest(c *call, e *meta.Export, file *export.File, tables
 	}
 	m := client.Manifest{
 		ExportID: d.ID, Table: d.Table, Format: d.Format, Owner: d.Owner, SnapshotTS: d.SnapshotTS, SnapshotTime: d.SnapshotTime, Snapshot: d.Snapshot,
-		LateSeconds: d.LateSeconds, Since: d.Since, SinceTS: d.SinceTS, TablesSHA256: tablesSHA256, Schema: d.Schema, Rows: d.Rows, Bytes: d.Bytes,
+		LateSeconds: d.LateSeconds, Source: d.Source, Since: d.Since, SinceTS: d.SinceTS, TablesSHA256: tablesSHA256, Schema: d.Schema, Rows: d.Rows, Bytes: d.Bytes,
 	}
 	if e.Recipe != nil {
 		m.Where = e.Recipe.Asked.Where

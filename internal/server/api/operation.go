@@ -32,7 +32,7 @@ func (s *server) status(c *call) error {
 	status := client.Status{
 		ClusterVersion: int(usage.ClusterVersion), Nodes: []client.Node{}, Outages: describeOutages(usage.Outages), Unavailable: usage.Unavailable(),
 		Ranges: usage.Ranges, UnderReplicated: usage.UnderReplicated, MetaUnderReplicated: usage.MetaUnderReplicated, Snapshots: usage.Pins,
-		HistoryBytes: usage.HistoryBytes, CacheBytes: usage.CacheBytes, LostRows: usage.LostRows, LostOutcomes: usage.LostOutcomes,
+		HistoryBytes: usage.HistoryBytes, CacheBytes: usage.CacheBytes, LostRows: usage.LostRows, LostOutcomes: usage.LostOutcomes, Sources: mapped(usage.Sources, describeSource),
 		Repair: client.Repair{Replicas: usage.Repair.Replicas, Bytes: usage.Repair.Bytes, BytesPerSecond: usage.Repair.Rate, SecondsLeft: usage.Repair.SecondsLeft()},
 	}
 	for _, n := range usage.Nodes {

@@ -112,6 +112,9 @@ func (s *server) describeRound(c *call, snapshot meta.Snapshot) (client.Backup, 
 	if err != nil {
 		return client.Backup{}, err
 	}
+	if then == nil && len(snapshot.Tables) == 0 { // all that it has are sources at earlier instants, so its own was not kept
+		return describeBackup(c.view, snapshot)
+	}
 	isGone := func(id base.TableID) bool { return c.view.Deleted(id) && !c.view.IsPinned(id) }
 	if then == nil || slices.ContainsFunc(then.Tables, isGone) {
 		return client.Backup{}, base.Errorf(base.ConditionFailed, "the cluster no longer has every table of that round's instant: begin another round")

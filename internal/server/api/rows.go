@@ -112,9 +112,13 @@ func (s *server) commitOps(c *call, room *txnRoom, body []byte, ops []txn.Op, re
 	if err := room.stepAsideIfStranded(ops); err != nil {
 		return err
 	}
+	source, trespass := c.sourceWrite(ops)
+	if trespass != nil {
+		refusal = &txn.Refusal{Err: trespass}
+	}
 	key := c.key
 	ts, err := s.Cluster.Commit(c.ctx(), txn.Request{
-		Ops: ops, Refusal: refusal, Repeat: c.change.repeat(key, body), Expires: c.change.sent.Add(base.RequestLifetime),
+		Ops: ops, Refusal: refusal, Source: source, Repeat: c.change.repeat(key, body), Expires: c.change.sent.Add(base.RequestLifetime),
 		Wanted:     func() bool { return !s.revoked(key) },
 		Check:      func(table base.TableID) error { return s.stillHas(c, table) },
 		MakeRoom:   func(rowBytes int64) error { return room.holdRows(c.ctx(), ops, rowBytes) },

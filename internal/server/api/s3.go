@@ -149,7 +149,7 @@ func (o s3Objects) manifest() (s3.Content, error) {
 		return s3.Content{}, err
 	}
 	body, err := encode(client.FolderManifest[client.SignedManifest]{
-		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, LateSeconds: lateSeconds(e.Late), Tables: []client.SignedManifest{signed},
+		SnapshotTS: e.TS, SnapshotTime: snapshotTime(e.TakenAt), Snapshot: e.Snapshot, LateSeconds: lateSeconds(e.Late), Source: describePosition(e.Source), Tables: []client.SignedManifest{signed},
 	})
 	return s3.Content{Bytes: int64(len(body)), SHA256: sha256.Sum256(body), Type: jsonType[0], Send: func(start, end int64, writeHead func()) error {
 		return o.server.sendLong(o.call, &meta.Key{ID: e.Owner, Name: e.OwnerName, Role: meta.Partner}, body[start:end], writeHead)

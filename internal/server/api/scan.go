@@ -51,6 +51,9 @@ func (s *server) scanRows(c *call) error {
 		if err == nil {
 			err = s.stillHas(c, t.ID)
 		}
+		if err == nil {
+			err = s.wereWhole(c, page.TS, t)
+		}
 		if err != nil {
 			return err
 		}
@@ -104,6 +107,9 @@ func (s *server) readRows(c *call) error {
 		}
 		defer leave()
 		rows, ts, err := s.Cluster.ReadKeys(c.ctx(), keys, maxReadBytes)
+		if err == nil && len(c.view.Sources) > 0 {
+			err = s.wereWhole(c, ts, tables...)
+		}
 		for i := 0; err == nil && i < len(keys) && len(answer.body) <= maxReadBytes; i++ {
 			if err = s.stillHas(c, tables[i].ID); err == nil {
 				s.widths.Note(tables[i].ID, int64(len(rows[keys[i]].Row)))

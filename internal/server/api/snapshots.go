@@ -55,7 +55,7 @@ func (s *server) listSnapshots(c *call) error {
 	}
 	var list []client.Snapshot
 	for _, snapshot := range c.view.Snapshots {
-		if d := describeSnapshot(c, snapshot); len(d.Tables) > 0 && !meta.IsRound(d.Name) {
+		if d := describeSnapshot(c, snapshot); len(d.Tables) > 0 && !meta.IsRound(d.Name) && !snapshot.Hold {
 			list = append(list, d)
 		}
 	}
@@ -70,6 +70,9 @@ func (s *server) deleteSnapshot(c *call) error {
 func describeSnapshot(c *call, s meta.Snapshot) client.Snapshot {
 	d := client.Snapshot{Name: s.Name, Tables: []string{}, SnapshotTS: s.TS, SnapshotTime: snapshotTime(s.TakenAt), ExpiresAt: s.ExpiresAt.UTC(), Schedule: s.Schedule}
 	d.ETag, d.LateSeconds = string(s.ETag()), lateSeconds(s.Lateness())
+	if s.Source != nil {
+		d.Source, d.SnapshotTime = describePosition(s.Source), snapshotTime(s.Source.Time)
+	}
 	for _, id := range s.Tables {
 		if t := c.view.TableByID(id); t != nil && c.key.MayUse(t.Schema.Definition().Name) {
 			d.Tables = append(d.Tables, t.Schema.Definition().Name)

@@ -64,7 +64,7 @@ var (
 
 func (clusterCollector) Describe(descs chan<- *prometheus.Desc) {
 	describeNodes(descs)
-	for _, desc := range []*prometheus.Desc{reachableDesc, nodesDesc, exportNodesDesc, lateDesc, overdueDesc, belatedDesc, slowdownDesc, pressureDesc, copiesKnownDesc, partnerCopyDesc, elapsedDesc, backupAgeDesc, backupIntervalDesc} {
+	for _, desc := range []*prometheus.Desc{reachableDesc, nodesDesc, exportNodesDesc, lateDesc, overdueDesc, belatedDesc, slowdownDesc, pressureDesc, copiesKnownDesc, partnerCopyDesc, elapsedDesc, backupAgeDesc, backupIntervalDesc, sourceLagDesc, sourceStateDesc, sourceSplitDesc} {
 		descs <- desc
 	}
 	for _, g := range clusterGauges {
@@ -85,6 +85,7 @@ func (c clusterCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge(reachableDesc, 1)
 	collectNodes(usage.Nodes, out)
+	collectSources(usage.Sources, out)
 	for _, g := range clusterGauges {
 		gauge(g.desc, g.value(&usage))
 	}

@@ -40,10 +40,14 @@ func (r *run) choose(ctx context.Context) (exports []client.Export, resumed bool
 		return nil, false, r.tooOld(offer, live.Name, live.SnapshotTime)
 	}
 	exports, err = r.askAfresh(ctx, tables)
-	if isRefusal(err) {
+	switch {
+	case isRefusal(err):
 		err = r.withoutSnapshot(ctx, offer, tables, err)
-	} else if err == nil && exports[0].Snapshot != "" && r.isTooOld(exports[0].SnapshotTime) {
+	case err != nil || !r.isTooOld(exports[0].SnapshotTime):
+	case exports[0].Snapshot != "":
 		return nil, false, r.decline(ctx, r.tooOld(offer, exports[0].Snapshot, exports[0].SnapshotTime))
+	case exports[0].Source != nil: // its follower is behind
+		return nil, false, r.decline(ctx, r.tooOld(offer, exports[0].Source.Name, exports[0].SnapshotTime))
 	}
 	return exports, false, err
 }

@@ -47,12 +47,13 @@ var (
 // Copy describes some tables at one instant. A target stores it with them.
 type Copy struct {
 	// ID tells it from every other copy, even of the same instant.
-	ID           string           `json:"copy,omitempty"`
-	SnapshotTS   client.Timestamp `json:"snapshot_ts,string"`
-	SnapshotTime time.Time        `json:"snapshot_time,omitzero"`
-	Snapshot     string           `json:"snapshot,omitempty"`
-	LateSeconds  float64          `json:"late_s,omitzero"`
-	Tables       []Table          `json:"tables"`
+	ID           string                 `json:"copy,omitempty"`
+	SnapshotTS   client.Timestamp       `json:"snapshot_ts,string"`
+	SnapshotTime time.Time              `json:"snapshot_time,omitzero"`
+	Snapshot     string                 `json:"snapshot,omitempty"`
+	LateSeconds  float64                `json:"late_s,omitzero"`
+	Source       *client.SourcePosition `json:"source,omitempty"`
+	Tables       []Table                `json:"tables"`
 }
 
 // Table describes one table of a copy. Bytes and Checksum are its export's.
@@ -66,7 +67,7 @@ type Table struct {
 
 func copyOf(id string, exports []client.Export) Copy {
 	first := exports[0]
-	c := Copy{ID: id, SnapshotTS: first.SnapshotTS, SnapshotTime: first.SnapshotTime, Snapshot: first.Snapshot, LateSeconds: first.LateSeconds}
+	c := Copy{ID: id, SnapshotTS: first.SnapshotTS, SnapshotTime: first.SnapshotTime, Snapshot: first.Snapshot, LateSeconds: first.LateSeconds, Source: first.Source}
 	for _, e := range exports {
 		c.Tables = append(c.Tables, Table{e.Table, e.Rows, e.Bytes, e.Checksum, e.Schema})
 	}

@@ -26,7 +26,7 @@ type TableCopy struct {
 // manifestOf returns a manifest with one entry for each table.
 func manifestOf[T any](tables []ready, shard client.Shard, entry func(ready) T) client.FolderManifest[T] {
 	first := tables[0].copy
-	m := client.FolderManifest[T]{SnapshotTS: first.SnapshotTS, SnapshotTime: first.SnapshotTime, Snapshot: first.Snapshot, LateSeconds: first.LateSeconds, Shard: shard}
+	m := client.FolderManifest[T]{SnapshotTS: first.SnapshotTS, SnapshotTime: first.SnapshotTime, Snapshot: first.Snapshot, LateSeconds: first.LateSeconds, Source: first.Source, Shard: shard}
 	for _, t := range tables {
 		m.Tables = append(m.Tables, entry(t))
 	}

@@ -95,10 +95,12 @@ type Result struct {
 	ResumedFrom  int64            `json:"resumed_from"`
 	WireBytes    int64            `json:"wire_bytes"` // of the pieces, as this run received them
 	Changes      *Changed         `json:"changes,omitempty"`
+
+	Source *client.SourcePosition `json:"source,omitempty"`
 }
 
 func (j Job) resultOf(e client.Export, resumedFrom int64, sums Sums) Result {
-	return Result{e.ID, e.Table, e.Format, e.SnapshotTS, e.SnapshotTime, e.Snapshot, e.LateSeconds, e.Since, e.Rows, e.Bytes, e.Checksum, sums.File, resumedFrom, j.wire.Load(), nil}
+	return Result{e.ID, e.Table, e.Format, e.SnapshotTS, e.SnapshotTime, e.Snapshot, e.LateSeconds, e.Since, e.Rows, e.Bytes, e.Checksum, sums.File, resumedFrom, j.wire.Load(), nil, e.Source}
 }
 
 // ToFile pulls into the file at path. It goes on from wherever an earlier run stopped.

@@ -36,7 +36,7 @@ func VerifyFolder(ctx context.Context, dir string, key client.PublicKey, shard c
 		if err != nil {
 			return nil, err
 		}
-		if m.SnapshotTS != all.SnapshotTS || !m.SnapshotTime.Equal(all.SnapshotTime) || m.Snapshot != all.Snapshot || m.LateSeconds != all.LateSeconds {
+		if m.SnapshotTS != all.SnapshotTS || !m.SnapshotTime.Equal(all.SnapshotTime) || m.Snapshot != all.Snapshot || m.LateSeconds != all.LateSeconds || !m.Source.Equal(all.Source) {
 			return nil, fmt.Errorf("the manifest begins with another instant than the one that is signed for table %q", m.Table)
 		}
 		if err := verifyParts(ctx, partsIn(dir, m.Table), m, shard); errors.Is(err, fs.ErrNotExist) && all.Shard.N > 1 && all.Shard != shard {

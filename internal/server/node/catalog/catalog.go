@@ -45,7 +45,7 @@ func New(cfg Config) *Client { return &Client{cfg} }
 // Ask makes any request, and does not wait for the node to see its effect.
 func (c *Client) Ask(ctx context.Context, req *control.Request) (control.Response, error) {
 	limit := CallTime
-	if req.Claim != nil {
+	if req.Claim != nil || req.Command != nil && req.Command.Step != nil {
 		limit = claimTime
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
