@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -198,6 +199,7 @@ type download struct {
 	base     *earlierCopy           // nil if there is none
 	path     atomic.Pointer[string] // signed: it must stay out of errors
 	limiter  *rate.Limiter          // nil for no limit
+	senders  []*node                // that the export lists, but for its last resort; any may be nil
 	pace     *pace
 	window   *window
 	link     link
@@ -223,8 +225,10 @@ func (c *Client) newDownload(export Export, path string, opts DownloadOptions) *
 	d.zstd = opts.Zstd && (opts.Base == nil || opts.BaseIfQuicker) && d.limiter == nil
 	for _, u := range export.URLs {
 		root, _ := splitDownloadURL(u)
-		c.nodes.learn(root)
+		d.senders = append(d.senders, c.nodes.learn(root))
 	}
+	d.senders = d.senders[:max(len(d.senders)-1, 0)]
+	rand.Shuffle(len(d.senders), func(i, j int) { d.senders[i], d.senders[j] = d.senders[j], d.senders[i] })
 	return d
 }
 

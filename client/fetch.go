@@ -212,7 +212,7 @@ func (f *fetch) askUntilWhole(ctx context.Context) error {
 	}
 }
 
-// pick returns the node to ask. If the assigned one has failed, other pieces' homes come next, because the remaining nodes
+// pick returns the node to ask. If the assigned one has failed, other pieces' homes and the export's senders come next, because the remaining nodes
 // may be storage nodes that send slowly. After a whole round of failures, every node has its turn.
 func (f *fetch) pick(retry *retrier) *node {
 	nodes := f.client.nodes
@@ -220,7 +220,7 @@ func (f *fetch) pick(retry *retrier) *node {
 	if home := f.assignment.node(); home != nil && !home.up.Load() && !slices.Contains(retry.failed, home) && home.running.Load() && f.arrived() > 0 {
 		nodes.answers(home, stallCheck+probeRoundTrips*nodes.leastRoundTrip())
 	}
-	for i, n := range f.assignment.candidates() {
+	for i, n := range append(f.assignment.candidates(), f.senders...) {
 		if n != nil && (i == 0 || retry.backoff == 0) && nodes.usable(n) && !slices.Contains(retry.failed, n) {
 			return n
 		}

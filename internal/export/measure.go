@@ -34,7 +34,8 @@ func (s *Service) measure(ctx context.Context, m *preparing) error {
 		err   error
 	}
 	answers, sections := make(chan answer, measuringCalls), layout.JoinSections(recipe.Keys)
-	plan := measuringPlan{sections: len(sources), homeOf: func(i int) base.NodeID { return s.supplier.SectionHome(sources[i].Span).ID }}
+	homes := s.supplier.SectionHomes(m.TS)
+	plan := measuringPlan{sections: len(sources), homeOf: func(i int) base.NodeID { return homes.Of(sources[i].Span).ID }}
 	for plan.done < len(sources) {
 		for _, asked := range plan.requests() {
 			a, ctx, some := answer{asked: asked}, wait.WithRank(ctx, plan.rank()), make([]piece.Request, len(asked))
@@ -55,6 +56,7 @@ func (s *Service) measure(ctx context.Context, m *preparing) error {
 		if a.err != nil {
 			return a.err
 		}
+		homes = s.supplier.SectionHomes(m.TS)
 		plan.note(a.asked, a.runs, sections.Add)
 		m.noteDone(plan.answered, len(sources))
 	}

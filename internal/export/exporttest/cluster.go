@@ -88,6 +88,7 @@ type Node struct {
 	Scanned      atomic.Int64 // rows
 	InShortScans atomic.Int64 // those of them in scans of under [ShortScanRows]
 	Asked        atomic.Int64 // requests from peers
+	Written      atomic.Int64 // parts of its answers to them
 	Lagging      atomic.Bool  // its replicas do not have the pin
 	Corrupt      atomic.Bool  // its replicas have the wrong rows
 	Panics       atomic.Bool  // its scans panic
@@ -101,6 +102,8 @@ type Node struct {
 	cluster *Cluster
 	id      base.NodeID
 	server  *httptest.Server
+	config  export.Config
+	mux     atomic.Pointer[http.ServeMux]
 }
 
 // Start runs a cluster until the test ends.
@@ -118,11 +121,9 @@ func Start(t testing.TB, o Options) *Cluster {
 	if o.Added != nil {
 		addColumns(&catalog.Tables[0], o.Added, TS-1)
 	}
-	muxes := make([]*http.ServeMux, o.Nodes+o.ExportNodes)
-	for i := range muxes {
+	for i := range o.Nodes + o.ExportNodes {
 		n := &Node{cluster: c, id: base.NodeID(i + 1), CacheDir: t.TempDir()}
-		muxes[i] = http.NewServeMux()
-		n.server = memnet.Of(t).NewServer(n.pausable(muxes[i]))
+		n.server = memnet.Of(t).NewServer(http.HandlerFunc(n.serve))
 		n.server.Start()
 		t.Cleanup(n.Kill)
 		c.Nodes = append(c.Nodes, n)
@@ -132,13 +133,13 @@ func Start(t testing.TB, o Options) *Cluster {
 		}
 	}
 	c.view.Store(meta.NewView(catalog))
-	for i, n := range c.Nodes {
-		cfg := export.Config{
-			Source: n, Governor: &n.Governor, Peers: memnet.Of(t).Client(t), Mux: muxes[i],
+	for _, n := range c.Nodes {
+		n.config = export.Config{
+			Source: n, Governor: &n.Governor, Peers: memnet.Of(t).Client(t),
 			CacheDir: n.CacheDir, CacheBytes: o.CacheBytes, Logger: slog.New(slog.DiscardHandler),
 		}
-		n.Service = must.Get(export.New(cfg))
-		t.Cleanup(n.Close)
+		n.start()
+		t.Cleanup(func() { n.Close() })
 	}
 	return c
 }

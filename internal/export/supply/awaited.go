@@ -105,8 +105,8 @@ func (a *awaited) overtakes(other, asked base.NodeID, waited time.Duration) bool
 	return oldest == nil || a.at(other).Len() < a.at(asked).Len() && time.Since(oldest.Value.(time.Time)) < waited/overtakingLead
 }
 
-// watch is for a request to one node that begins now. It calls turn once another has overtaken that, unless ctx has ended.
-func (a *awaited) watch(ctx context.Context, asked, other base.NodeID, turn func()) {
+// watch is for a request to one node that begins now. It calls turn whenever another has overtaken that, until turn reports true or ctx has ended.
+func (a *awaited) watch(ctx context.Context, asked, other base.NodeID, turn func() bool) {
 	began := time.Now()
 	contain.Go(func() error {
 		for timer := time.NewTimer(overtakenAfter); ; timer.Reset(overtakenEvery) {
@@ -115,9 +115,10 @@ func (a *awaited) watch(ctx context.Context, asked, other base.NodeID, turn func
 				return nil
 			case <-timer.C:
 			}
-			if a.overtakes(other, asked, time.Since(began)) {
-				a.overtakenAt.Store(asked, time.Now())
-				turn()
+			if !a.overtakes(other, asked, time.Since(began)) {
+				continue
+			}
+			if turned := turn(); turned {
 				return nil
 			}
 		}

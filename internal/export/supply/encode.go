@@ -102,7 +102,7 @@ func (s *Supplier) makePart(ctx context.Context, req piece.Request, whole *piece
 	}
 	maker := s.itself
 	if req.Recipe == "" {
-		maker = func() meta.Node { return s.SectionHome(req.Span) }
+		maker = func() meta.Node { return s.SectionHomes(req.TS).Of(req.Span) }
 	}
 	got, err := s.askInTurn(ctx, maker, func(node meta.Node) (got derived, err error) {
 		whole.Frames = whole.Frames[:0]

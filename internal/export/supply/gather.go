@@ -47,8 +47,9 @@ func (s *Supplier) Measure(ctx context.Context, round int, sources ...piece.Requ
 // byHome groups the indexes of some sources by their sections' homes. The groups and their members are in order.
 func (s *Supplier) byHome(sources []piece.Request) (groups [][]int) {
 	var homes []base.NodeID
+	chooser := s.SectionHomes(sources[0].TS)
 	for i := range sources {
-		home := s.SectionHome(sources[i].Span).ID
+		home := chooser.Of(sources[i].Span).ID
 		if group := slices.Index(homes, home); group >= 0 {
 			groups[group] = append(groups[group], i)
 		} else {
@@ -89,7 +90,7 @@ func (s *Supplier) renderMeasured(ctx context.Context, req piece.Request, b *pie
 	}
 	best, rewind := s.itself, b.Mark()
 	if len(sources) == 1 && req.Round == 0 {
-		best = func() meta.Node { return s.SectionHome(sources[0].Span) }
+		best = func() meta.Node { return s.SectionHomes(req.TS).Of(sources[0].Span) }
 	}
 	got, err := s.askInTurn(ctx, best, func(node meta.Node) (got derived, err error) {
 		rewind()
@@ -222,8 +223,8 @@ func (s *Supplier) askSection(ctx context.Context, req piece.Request) (derived, 
 		defer leave()
 		return s.deriveAt(ctx, node, req)
 	}
-	home := func() meta.Node { return s.SectionHome(section.Span) }
-	return s.askInTurn(ctx, home, func(node meta.Node) (derived, error) { return s.askWithHelp(ctx, node, section.Span, ask) })
+	home := func() meta.Node { return s.SectionHomes(req.TS).Of(section.Span) }
+	return s.askInTurn(ctx, home, func(node meta.Node) (derived, error) { return s.askWithHelp(ctx, req.TS, node, section.Span, ask) })
 }
 
 // askInTurn asks the best node. If that fails it asks the one that is best by then, and at last this one.

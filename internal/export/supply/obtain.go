@@ -26,8 +26,8 @@ func (s *Supplier) Load(ctx context.Context, req piece.Request, b *piece.Buffer,
 			break
 		}
 		asked = home.ID
-		borrow := func(ctx context.Context, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
-			return s.borrow(ctx, home, req, b)
+		borrow := func(lasting context.Context, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
+			return s.borrow(lasting, ctx, home, req, b)
 		}
 		if got, err := s.borrowed.Obtain(ctx, s.detached(borrow), req, b, leaveCached); err == nil {
 			return got, nil
@@ -66,12 +66,12 @@ func (s *Supplier) servePiece(ctx context.Context, req piece.Request, b *piece.B
 }
 
 // borrow is a [cache.FillFunc] that asks the piece's home. Clients that read whole files through
-// this node then share one transfer.
-func (s *Supplier) borrow(ctx context.Context, home meta.Node, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
+// this node then share one transfer. If the caller leaves while the home is still at work, its buffer is not kept waiting, since that work goes on anyway.
+func (s *Supplier) borrow(ctx, caller context.Context, home meta.Node, req piece.Request, b *piece.Buffer) (*piece.Contents, error) {
 	if s.peers.suspected(home.ID) {
 		return nil, errSilent // an earlier caller found the home silent, so the others do not each wait for it
 	}
-	got, err := s.peers.call(ctx, home, piecePath, req, b)
+	got, err := s.peers.callFor(ctx, caller, home, piecePath, req, b)
 	if err == nil && (got.Tally != req.Want || !got.Holds.Suit(req.Entitled)) {
 		err = piece.ErrDamaged
 	}

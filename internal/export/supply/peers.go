@@ -39,6 +39,12 @@ const (
 	stuckAfter     = 12 * time.Second       // for one step of work, or one write of an answer
 	suspectFor     = 3 * time.Second        // long enough for the cluster to notice a death
 	slowFor        = 30 * time.Second       // how long a peer whose link was too slow is avoided
+
+	// A saturated node has hundreds of requests waiting, and saying so for each would take a tenth of its cores.
+	// So one that has waited for longWait hears only that often. Its asker still gives up at once on a peer that the cluster finds to be down.
+	longWait, longPatience = 1500 * time.Millisecond, 3 * time.Second
+	// patientQuery says that the asker knows that. A node of release 0.5 neither sends nor heeds it.
+	patientQuery = "patient"
 )
 
 var errSilent = errors.New("the peer went silent")
@@ -67,15 +73,20 @@ func lately(times *sync.Map, node base.NodeID, within time.Duration) bool {
 // call appends a peer's frames to b. After an error b is as it was.
 // A peer that is known to be slow is asked only as a last resort, and so is given all the time that it needs.
 func (p *peers) call(ctx context.Context, node meta.Node, path string, req piece.Request, b *piece.Buffer) (piece.Result, error) {
+	return p.callFor(ctx, ctx, node, path, req, b)
+}
+
+// callFor is [peers.call] for work that may outlast its caller. It does so only once the answer has begun.
+func (p *peers) callFor(ctx, caller context.Context, node meta.Node, path string, req piece.Request, b *piece.Buffer) (piece.Result, error) {
 	rewind := b.Mark()
 	defer pace.Waiting(ctx)()
-	res, err := p.exchange(ctx, node, path, req, b)
+	res, err := p.exchange(ctx, caller, node, path, req, b)
 	switch {
 	case err != nil:
 		rewind()
 		if errors.Is(err, errSlowLink) {
 			p.slowAt.Store(node.ID, time.Now())
-		} else if ctx.Err() == nil {
+		} else if caller.Err() == nil {
 			p.failedAt.Store(node.ID, time.Now())
 		}
 	case res.Failure != "":
@@ -84,18 +95,28 @@ func (p *peers) call(ctx context.Context, node meta.Node, path string, req piece
 	return res, err
 }
 
-func (p *peers) exchange(ctx context.Context, node meta.Node, path string, req piece.Request, b *piece.Buffer) (res piece.Result, err error) {
+func (p *peers) exchange(ctx, caller context.Context, node meta.Node, path string, req piece.Request, b *piece.Buffer) (res piece.Result, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	answer := &watchedReader{patience: firstPatience * time.Duration(min(1+req.Round, 4))}
+	began := time.Now()
 	answer.silence = time.AfterFunc(answer.patience, func() {
-		// Frames come at the pace of the peer's governor, with no words between them. So a peer that is up may pause for longer.
-		if reads := answer.reads.Load(); answer.begun.Load() && p.outwait(ctx, node.ID, func() bool { return answer.reads.Load() != reads }) {
-			return
+		var more time.Duration
+		if answer.begun.Load() { // frames come at the pace of the peer's governor, with no words between them
+			more = stuckAfter
+		} else if time.Since(began) > longWait {
+			more = longPatience
 		}
-		cancel(errSilent)
+		if reads := answer.reads.Load(); !p.outwait(ctx, node.ID, more, func() bool { return answer.reads.Load() != reads }) {
+			cancel(errSilent)
+		}
 	})
 	defer answer.silence.Stop()
+	defer context.AfterFunc(caller, func() {
+		if !answer.begun.Load() {
+			cancel(context.Cause(caller))
+		}
+	})()
 	parts := &partReader{r: answer, patient: p.slow(node.ID)}
 
 	req.Rank = uint8(wait.RankIn(ctx))
@@ -108,7 +129,7 @@ func (p *peers) exchange(ctx context.Context, node meta.Node, path string, req p
 			piece.SpareIndexes.Put(body.Bytes())
 		}
 	}()
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+node.Addr+path, bytes.NewReader(body.Bytes()))
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+node.Addr+path+"?"+patientQuery, bytes.NewReader(body.Bytes()))
 	if err != nil {
 		return res, err
 	}
@@ -129,12 +150,12 @@ func (p *peers) exchange(ctx context.Context, node meta.Node, path string, req p
 	return res, readPayloads(parts, req, res, b)
 }
 
-// outwait reports whether heard comes true within stuckAfter, and while a node stays up.
-func (p *peers) outwait(ctx context.Context, node base.NodeID, heard func() bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, stuckAfter)
+// outwait reports whether heard comes true within a time, and while a node stays up.
+func (p *peers) outwait(ctx context.Context, node base.NodeID, limit time.Duration, heard func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	for !heard() {
-		if !slices.ContainsFunc(p.live(), func(n meta.Node) bool { return n.ID == node }) || wait.For(ctx, keepAliveEvery) != nil {
+		if !slices.ContainsFunc(p.live(), func(n meta.Node) bool { return n.ID == node }) || wait.For(ctx, firstPatience/2) != nil {
 			return false
 		}
 	}
@@ -182,7 +203,7 @@ func (s *Supplier) peerHandler(buffers *piece.Pool, produce producer) http.Handl
 			}
 		}()
 		res, err := contain.Value(func() (res piece.Result, err error) {
-			defer s.keepAlive(out)()
+			defer s.keepAlive(out, r.URL.RawQuery == patientQuery)()
 			resume := pace.Waiting(ctx)
 			b, err = buffers.Get(ctx)
 			resume()
@@ -232,7 +253,7 @@ func readRequest(body io.Reader) (req piece.Request, err error) {
 }
 
 // keepAlive writes "still working" to w until stop is called, unless the request has lasted long and the node is stuck.
-func (s *Supplier) keepAlive(w io.Writer) (stop func()) {
+func (s *Supplier) keepAlive(w io.Writer, patient bool) (stop func()) {
 	began, quit, ended := time.Now(), make(chan struct{}), make(chan struct{})
 	contain.Go(func() error {
 		tick := time.NewTicker(keepAliveEvery)
@@ -242,6 +263,9 @@ func (s *Supplier) keepAlive(w io.Writer) (stop func()) {
 			case <-quit:
 				return nil
 			case <-tick.C:
+			}
+			if patient && time.Since(began) > longWait {
+				tick.Reset(longWait)
 			}
 			if time.Since(began) > stuckAfter && s.isStuck() {
 				continue

@@ -88,6 +88,7 @@ func (s *Supplier) Prune(v *meta.View, now time.Time) {
 			s.recipes.Delete(id)
 		}
 	}
+	s.noteConditions(v)
 	s.layouts.Retain(v)
 	s.pruneStanding(v)
 	s.cache.Retain(func(is cache.Info) bool {

@@ -49,7 +49,7 @@ func (s *Supplier) askSortedBatch(ctx context.Context, best meta.Node, req piece
 	if err != nil || !slices.ContainsFunc(v.Exports, func(e meta.Export) bool { return e.TS == req.TS && e.Recipe != nil }) {
 		return res, false
 	}
-	if home := s.SectionHome(s.sectionAround(ctx, v, req)); home.ID == s.source.Self() {
+	if home := s.SectionHomes(req.TS).Of(s.sectionAround(ctx, v, req)); home.ID == s.source.Self() {
 		res, err = s.readBack(ctx, req, b)
 	} else {
 		res, err = s.peers.call(ctx, home, readBackPath, req, b)

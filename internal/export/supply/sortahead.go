@@ -47,10 +47,10 @@ func (s *Supplier) sortAhead(ctx context.Context, req piece.Request) {
 	if err != nil || s.cache.TooSmall() {
 		return
 	}
-	room, first := s.cache.Limit()/roomToMakeAhead, sections.Holding(req.From)
+	room, first, homes := s.cache.Limit()/roomToMakeAhead, sections.Holding(req.From), s.SectionHomes(req.TS)
 	for i, begun := first, 0; i < sections.Len() && begun < sectionsSortedAhead; i++ {
 		section := sections.Extent(i)
-		if i > first && (!recipe.mayHave(section) || s.SectionHome(section.Span).ID != s.source.Self()) {
+		if i > first && (!recipe.mayHave(section) || homes.Of(section.Span).ID != s.source.Self()) {
 			continue
 		}
 		room -= section.Totals.In[base.CSV].Bytes

@@ -31,7 +31,9 @@ import (
 const (
 	// Between two surveys a node rests for surveyEvery, and for surveyRest times as long as the first one took without its building.
 	surveyEvery, surveyRest, maxSurveyRest = 2 * time.Second, 50, time.Minute
-	// One file is built at a time for each so many slots.
+	// mostBuilders is how many files a node with ample memory and cores builds at once.
+	mostBuilders, lostBuilders = 10, 1
+	// Beside other work, one is built at a time for each so many slots.
 	slotsPerBuilder = 3
 	// mostFileBytes is the [sorted.Weight] of a file where memory is ample. In a shorter one most tenants have too few rows to pack well, or to repay opening it.
 	mostFileBytes = 64 << 20
@@ -59,7 +61,7 @@ func (s *Supplier) KeepStanding(ctx context.Context) {
 		rest = surveyEvery + min(surveyRest*time.Since(began), maxSurveyRest)
 		s.metrics.StandingPending.Set(float64(len(jobs)))
 		var builders errgroup.Group
-		builders.SetLimit(int(max(1, s.calls.slots/slotsPerBuilder)))
+		builders.SetLimit(s.builders())
 		for _, job := range jobs {
 			builders.Go(func() error {
 				err := k.keepUp(ctx, job)
@@ -72,6 +74,19 @@ func (s *Supplier) KeepStanding(ctx context.Context) {
 		}
 		_ = builders.Wait()
 	}
+}
+
+// builders returns how many files may be built at once. A copy that is unfinished at an instant costs every slice a scan, so it has all slots unless live traffic or partners need them.
+func (s *Supplier) builders() int {
+	share := s.calls.slots
+	if v, err := s.source.View(); err != nil || s.pacer.Limited() || hasExports(v) {
+		share /= slotsPerBuilder
+	}
+	return int(max(1, min(share, s.mostBuilders)))
+}
+
+func hasExports(v *meta.View) bool {
+	return v.FindServed(func(*meta.Export) bool { return true }) != nil
 }
 
 func (s *Supplier) keepSpilling(ctx context.Context) {
@@ -116,6 +131,7 @@ func (k *keeper) survey() ([]upkeep, error) {
 	plans, expired, busySince := standing.Plans(v, by.Now), map[*standing.File]bool{}, map[standing.Kind]time.Time{}
 	var logs, served, spare []upkeep
 	var textBytes int64
+	homes := k.SectionHomes(v.Ceiling)
 	for _, plan := range plans {
 		since := cmp.Or(k.busySince[plan.Kind], by.Now)
 		overdue := by.Now.Sub(since) > mostPostponed
@@ -134,7 +150,7 @@ func (k *keeper) survey() ([]upkeep, error) {
 			for i, f := range slices.Concat(survey.Bloated, survey.Unlogged) {
 				logs = append(logs, upkeep{plan, base.Extent{Span: f.Span, Totals: f.Totals}, f, overdue || i < len(survey.Bloated) && !k.pacer.Limited()})
 			}
-			if len(survey.Wanted) > 0 && k.SectionHome(span).ID == k.source.Self() {
+			if len(survey.Wanted) > 0 && homes.Of(span).ID == k.source.Self() {
 				files = &served
 			}
 			for _, wanted := range survey.Wanted {
@@ -171,7 +187,7 @@ func (s *Supplier) surveyRange(by standing.Surveyor, plan *standing.Plan, span b
 
 // isBusy reports whether upkeep would disturb exports. A new file has its table's instants sorted again, and beside live traffic it takes any export's share of the pace.
 func (s *Supplier) isBusy(v *meta.View, kind standing.Kind) bool {
-	return standing.IsSliced(v, kind.Table) || s.pacer.Limited() && v.FindServed(func(*meta.Export) bool { return true }) != nil
+	return standing.IsSliced(v, kind.Table) || s.pacer.Limited() && hasExports(v)
 }
 
 func (s *Supplier) mayKeepUp(job upkeep) bool {

@@ -33,6 +33,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/sorted"
 	"github.com/quarrytide/tidemark/internal/export/standing"
 	"github.com/quarrytide/tidemark/internal/system/memory"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // Source is what a [Supplier] needs to know of the cluster.
@@ -95,11 +96,14 @@ type Supplier struct {
 	standing          *standing.Files
 	background        *cache.BackgroundWriter // of those
 	standingFileBytes int64
+	mostBuilders      int64
 	peers             *peers
 	closed            atomic.Bool
 	layouts           *layout.Layouts
 
 	awaited, awaitedHomes awaited // of replicas, and of sections' homes
+	conditions            conditions
+	helped                *wait.Line // for requests that are put to both observers
 
 	stuck      atomic.Bool // at the last of these looks
 	stuckLooks rate.Sometimes
@@ -153,12 +157,14 @@ func New(cfg Config) (*Supplier, error) {
 		descriptions: descriptions, encoding: piece.LanesOf(render.Slots(cfg.Memory)), holding: piece.LanesOf(heldPerSlot * render.Slots(cfg.Memory)),
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
 		cache: own, borrowed: borrowed, standing: files, background: &cache.BackgroundWriter{Pacer: cfg.Pacer}, standingFileBytes: max(cfg.Memory.Bytes(mostFileBytes), sorted.BatchBytes),
+		mostBuilders: cfg.Memory.Less(mostBuilders, lostBuilders), helped: wait.NewLine(helpedPerSlot * render.Slots(cfg.Memory)),
 		peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
 		calls: callLimits{self: cfg.Source.Self, slots: render.Slots(cfg.Memory), lines: map[callKind]*callLine{}}, sortingAhead: sortingSections{all: map[sortedID]bool{}},
 		sorting: newSortingLanes(cfg.Memory), measurements: measurements, directories: directories, places: places,
 	}
 	s.stuckLooks.Interval = keepAliveEvery
 	s.layouts = layout.New(listing{s}, cfg.Memory)
+	cfg.Mux.HandleFunc("GET "+conditionPath, s.serveCondition)
 	cfg.Mux.Handle("POST "+derivePath, s.peerHandler(piece.NewPool(derivedParts), s.derive))
 	cfg.Mux.Handle("POST "+gatherPath, s.peerHandler(piece.NewSharedPool(cfg.Memory.Bytes(gatheredPieces)), s.renderGathered))
 	cfg.Mux.Handle("POST "+describePath, s.peerHandler(piece.NewPool(derivedParts), s.describe))

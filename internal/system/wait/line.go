@@ -169,15 +169,21 @@ func (l *Line) Waiting() int {
 
 // Outranked reports whether someone waits whose rank is lower than that of the work under a context.
 func (l *Line) Outranked(ctx context.Context) bool {
+	first, waits := l.FirstWaiting()
+	return waits && first < RankIn(ctx)
+}
+
+// FirstWaiting returns the lowest rank of those who wait, if anyone does.
+func (l *Line) FirstWaiting() (_ Rank, waits bool) {
 	l = cmp.Or(l.shared, l)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for rank := range RankIn(ctx) {
+	for rank := range LastRank + 1 {
 		if l.byRank[rank].Len() > 0 {
-			return true
+			return rank, true
 		}
 	}
-	return false
+	return 0, false
 }
 
 // take takes a free slot. When that is given back, account is called under mu.
