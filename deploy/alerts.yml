@@ -104,6 +104,13 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "An export is too slow to finish within its lease. The status page names it."}
 
+      - alert: TidemarkBackupBehind
+        expr: >-
+          min by (job, backup, location) (tidemark_cluster_backup_age_seconds - 2 * tidemark_cluster_backup_interval_seconds) > 60
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The continuous backup in {{ $labels.location }} has fallen behind, so the loss of the cluster would cost more than its interval."}
+
       - alert: TidemarkScheduleOverdue
         expr: min by (job) (tidemark_cluster_overdue_schedules) > 0
         for: 5m

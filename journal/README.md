@@ -228,6 +228,7 @@ Some entries keep words that the code and the manual no longer use.
 | [publishing](publishing.md) | Putting a file, a folder or parts in place, in one way | Swapping parts one by one, by [an exchange of folders](bugs/one-whole-copy.md) |
 | [column-types](column-types.md) | The forms of `date`, `uuid`, `json` and `bytes` | |
 | [backups](backups.md) | Backing up a whole cluster in parts, and restoring it in one step | |
+| [continuous-backups](continuous-backups.md) | Backups in buckets, encrypted, and in rounds of changes | |
 | [column-identity](column-identity.md) | Telling a backup's column from another of its name | |
 | [load-declarations](load-declarations.md) | What the user declares to `load`, and why no rule can tell it | |
 | [load-order](load-order.md), [load-guessing](load-guessing.md) | The order in which `load` writes a file, and how much it guesses | |

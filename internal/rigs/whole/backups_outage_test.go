@@ -47,7 +47,7 @@ func TestABackupSavesTheOtherTablesWhileARangeIsDown(t *testing.T) {
 				two := c.holdersOf("counter")[:2]
 				sound, others := c.tableThatOutlasts(two), Without(c.Storage, two...)
 				earlier := *b
-				earlier.Dir = t.TempDir()
+				earlier.Location = t.TempDir()
 				b.must(earlier.take("", client.Shard{}))
 				for _, m := range two {
 					m.Stop()
@@ -56,7 +56,7 @@ func TestABackupSavesTheOtherTablesWhileARangeIsDown(t *testing.T) {
 				if serves(others[0], counterRow) == nil {
 					c.Fatalf("the counter's range is not down")
 				}
-				if err := earlier.take("", client.Shard{}); err == nil || backup.IsIn(earlier.Dir+"/partial") {
+				if err := earlier.take("", client.Shard{}); err == nil || backup.IsIn(earlier.Location+"/partial") {
 					c.Fatalf("a finished backup was not left alone: %v", err)
 				}
 				finishWhole := func() {
@@ -67,35 +67,35 @@ func TestABackupSavesTheOtherTablesWhileARangeIsDown(t *testing.T) {
 					for _, shard := range test.shards {
 						b.must(b.take(test.name, shard))
 					}
-					if all := must.Get(backup.Verify(b.ctx, b.Dir)); all.Partial || !slices.Contains(all.Tables, sound) || !slices.Contains(all.Tables, "counter") {
+					if all := must.Get(backup.Verify(b.ctx, b.Location, nil)); all.Partial || !slices.Contains(all.Tables, sound) || !slices.Contains(all.Tables, "counter") {
 						c.Fatalf("a whole cluster's backup is %+v", all)
 					}
 					b.wantNothingHeld()
 				}
 				if test.alone {
-					if err := b.take(test.name, test.shards[0]); !backup.IsIn(b.Dir + "/partial") {
+					if err := b.take(test.name, test.shards[0]); !backup.IsIn(b.Location + "/partial") {
 						c.Fatalf("no partial backup was begun: %v", err)
 					}
 					finishWhole()
-					if backup.IsIn(b.Dir + "/partial") {
+					if backup.IsIn(b.Location + "/partial") {
 						return errors.New("the unfinished partial backup is left")
 					}
 					return nil
 				}
 				for _, shard := range slices.Repeat(test.shards, 2) {
-					if err := b.take(test.name, shard); err == nil || !strings.Contains(err.Error(), b.Dir+"/partial") {
+					if err := b.take(test.name, shard); err == nil || !strings.Contains(err.Error(), b.Location+"/partial") {
 						c.Fatalf("a run in the outage said %v", err)
 					}
 				}
-				saved, err := backup.Verify(b.ctx, b.Dir+"/partial")
+				saved, err := backup.Verify(b.ctx, b.Location+"/partial", nil)
 				if err != nil || !saved.Partial || !slices.Contains(saved.Tables, sound) || slices.Contains(saved.Tables, "counter") {
 					return fmt.Errorf("with only the counter's table known to be down, the backup saved %v: %w", saved.Tables, err)
 				}
-				if _, err := backup.Verify(b.ctx, b.Dir); err == nil || !strings.Contains(err.Error(), b.Dir+"/partial") {
+				if _, err := backup.Verify(b.ctx, b.Location, nil); err == nil || !strings.Contains(err.Error(), b.Location+"/partial") {
 					c.Fatalf("of the unfinished backup, verify said %v", err)
 				}
 				finishWhole()
-				b.Dir += "/partial"
+				b.Location += "/partial"
 				return b.restore(backup.Choice{Replace: true}, client.Shard{})
 			})()
 			if err != nil {

@@ -32,7 +32,7 @@ type backedUp struct {
 var ownTables = backup.Choice{Tables: []string{"empty", "notes"}, Replace: true}
 
 func (c *Cluster) toBackUp(t *testing.T) *backedUp {
-	b := &backedUp{c: c, ctx: context.Background(), Job: backup.Job{Dir: t.TempDir() + "/b", Notify: func(string) {}, Progress: func(_, _ int64) {}}}
+	b := &backedUp{c: c, ctx: context.Background(), Job: backup.Job{Location: t.TempDir() + "/b", Notify: func(string) {}, Progress: func(_, _ int64) {}}}
 	b.Client = must.Get(client.New(client.Config{URLs: c.urls(), Key: c.key, DialContext: c.outside.dial, RetryFor: 10 * time.Minute}))
 	var rows strings.Builder
 	for id := range 3500 {
@@ -95,7 +95,7 @@ func (b *backedUp) wantNothingHeld() {
 	}
 }
 
-func (b *backedUp) parts() []string { return must.Get(filepath.Glob(b.Dir + "/tables/notes/*")) }
+func (b *backedUp) parts() []string { return must.Get(filepath.Glob(b.Location + "/tables/notes/*")) }
 
 func TestShardsBackUpAndRestoreThroughTheLossOfANode(t *testing.T) {
 	eachSeed(t, Options{Storage: 3, Export: 1}, func(c *Cluster) {
@@ -136,7 +136,7 @@ func TestACutDamagedOrMixedUpBackupReplacesNothing(t *testing.T) {
 		b.must(b.take("", client.Shard{}))
 		b.writeLater()
 		other := *b
-		other.Dir = t.TempDir()
+		other.Location = t.TempDir()
 		must.Get(b.Client.CreateKey(b.ctx, client.Key{Name: "later", Role: "reader"}))
 		b.must(other.take("", client.Shard{}))
 
@@ -152,23 +152,23 @@ func TestACutDamagedOrMixedUpBackupReplacesNothing(t *testing.T) {
 			first, second := gjson.GetBytes(text, "content.tables.0"), gjson.GetBytes(text, "content.tables.1")
 			return slices.Delete(text, first.Index, second.Index)
 		}
-		manifest, keys, last := b.Dir+"/backup.json", b.Dir+"/keys.json", slices.Max(b.parts())
+		manifest, keys, last := b.Location+"/backup.json", b.Location+"/keys.json", slices.Max(b.parts())
 		for _, d := range []struct {
 			path, why string
 			damage    func([]byte) []byte
 		}{
 			{last, "bytes, not", cut}, {last, "is damaged", flip}, {last, "no such file", nil}, {last, last, from(b.parts()[0])},
 			{manifest, "is damaged", cut}, {manifest, "its own SHA-256", swap(`"note"`, `"nota"`)}, {manifest, "lacks backup.json", nil},
-			{manifest, "needs a later release", swap(`"format": 1`, `"format": 2`)}, {manifest, "from another backup", from(other.Dir + "/backup.json")},
+			{manifest, "needs a later release", swap(`"format": 1`, `"format": 99`)}, {manifest, "from another backup", from(other.Location + "/backup.json")},
 			{manifest, "its own SHA-256", dropTable},
-			{keys, "is damaged", cut}, {keys, "no such file", nil}, {keys, "from another backup", from(other.Dir + "/keys.json")},
+			{keys, "is damaged", cut}, {keys, "no such file", nil}, {keys, "from another backup", from(other.Location + "/keys.json")},
 		} {
 			whole := must.Get(os.ReadFile(d.path))
 			b.must(os.Remove(d.path))
 			if d.damage != nil {
 				b.must(os.WriteFile(d.path, d.damage(bytes.Clone(whole)), 0o600))
 			}
-			_, err := backup.Verify(b.ctx, b.Dir)
+			_, err := backup.Verify(b.ctx, b.Location, nil)
 			c.mustFail("a check", err, d.why)
 			c.mustFail("a restore", b.restore(ownTables, client.Shard{}), d.why)
 			b.must(os.WriteFile(d.path, whole, 0o600))
@@ -197,7 +197,7 @@ func TestABackupAndARestoreGoOnWhereTheyStopped(t *testing.T) {
 			c.Fatalf("a backup that began again has kept %s", stale)
 		}
 
-		b.Dir += "2"
+		b.Location += "2"
 		b.must(b.take("n", half))
 		c.mustFail("a restore", b.restore(ownTables, client.Shard{}), "never finished")
 		must.Get(b.Client.CreateExport(b.ctx, client.ExportRequest{Table: "notes", Snapshot: "cluster-backup-n"})) // as a run that is killed leaves
@@ -209,7 +209,7 @@ func TestABackupAndARestoreGoOnWhereTheyStopped(t *testing.T) {
 			c.Fatalf("%s was fetched again", early[0])
 		}
 		b.wantNothingHeld()
-		b.must(filepath.Walk(b.Dir, func(path string, info fs.FileInfo, err error) error {
+		b.must(filepath.Walk(b.Location, func(path string, info fs.FileInfo, err error) error {
 			if err == nil && (info.Mode()&0o077 != 0 || strings.Contains(path, "unfinished")) {
 				return fmt.Errorf("the backup has %s, with mode %v", path, info.Mode())
 			}
@@ -240,7 +240,7 @@ func TestABackupHasTheColumnsOfItsInstantAndAReplacedTableKeepsItsOwn(t *testing
 		b.must(b.restore(nulling, client.Shard{}))
 		b.want("", strings.ReplaceAll(b.rows, `"n":0`, `"before":null,"after":null`))
 
-		b.must(b.Client.DeleteTable(b.ctx, "notes"), os.Remove(b.Dir+"/keys.json"), b.restore(backup.Choice{Tables: []string{"notes"}, NoKeys: true}, client.Shard{}))
+		b.must(b.Client.DeleteTable(b.ctx, "notes"), os.Remove(b.Location+"/keys.json"), b.restore(backup.Choice{Tables: []string{"notes"}, NoKeys: true}, client.Shard{}))
 		b.want("", strings.ReplaceAll(b.rows, `"n":0`, `"n":0,"before":null`))
 	})
 }
@@ -277,7 +277,7 @@ func TestARestoreBringsADroppedColumnBackOnlyIfAsked(t *testing.T) {
 		b.want("", b.rows)
 		wantRefusal() // although the table has been replaced
 
-		b.Dir += "-after-the-drop"
+		b.Location += "-after-the-drop"
 		b.must(b.take("", client.Shard{}))
 		b.writeLater()
 		b.must(b.restore(ownTables, client.Shard{}))
@@ -356,7 +356,7 @@ func TestANamedBackupBeginsAgainOnceItsLeaseHasRunOut(t *testing.T) {
 		b.wantNothingHeld()
 		b.must(b.restore(ownTables, client.Shard{}))
 		b.want(laterRow, b.rows+laterRow)
-		b.Dir += "2"
+		b.Location += "2"
 		c.mustFail("the name of a finished backup", b.take("n", first), "finished or deleted")
 	})
 }
@@ -377,7 +377,7 @@ func TestANamedBackupKeepsPartsThatMayStillBeNeeded(t *testing.T) {
 			c.Clients.Rest(true)
 			b := c.toBackUp(t)
 			defer b.Client.Close()
-			b.Dir, b.LeaseSeconds = dir, new(20.0)
+			b.Location, b.LeaseSeconds = dir, new(20.0)
 			story(b)
 			if !slices.Equal(b.parts(), kept) {
 				c.Fatalf("the folder has %v, and had %v", b.parts(), kept)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/backup"
 )
 
@@ -26,12 +27,13 @@ type mixture struct {
 	halfRestored       bool
 	granted            []modelColumn
 	snapshots, backups []modelInstant
+	covered            map[string]time.Time // by the names of the instants of a continuous backup
 	commits            []modelCommit
 	last               map[*client.Client]lastCopy
 }
 
 func newMixture(c *Cluster) *mixture {
-	return &mixture{Cluster: c, ctx: context.Background(), admin: c.connect(c.key), last: map[*client.Client]lastCopy{}}
+	return &mixture{Cluster: c, ctx: context.Background(), admin: c.connect(c.key), last: map[*client.Client]lastCopy{}, covered: map[string]time.Time{}}
 }
 
 // lastCopy is the base of a client's next download, whatever has become of the table or the grant since.
@@ -69,7 +71,7 @@ func TestFeaturesInAnyOrderAgreeWithAModel(t *testing.T) {
 		m.create()
 		deck := []func(){
 			m.write, m.write, m.write, m.alter, m.alter, m.alter, m.grant, m.grant, m.snapshot, m.snapshot, m.snapshot,
-			m.replace, m.backUp, m.restore, m.restore, m.restoreHalf, m.restart, m.purge,
+			m.replace, m.backUp, m.backUpChanges, m.backUpChanges, m.restore, m.restore, m.restoreHalf, m.restart, m.purge,
 		}
 		for round := range 4 {
 			if round == 2 {
@@ -84,6 +86,7 @@ func TestFeaturesInAnyOrderAgreeWithAModel(t *testing.T) {
 			}
 		}
 		m.keepSnapshots(0)
+		c.check(m.admin.DeleteBackup(m.ctx, must.Get(m.admin.Backups(m.ctx)).Backups[0].ID)) // which holds its last instant
 	})
 }
 
@@ -229,7 +232,7 @@ func (m *mixture) replace() {
 }
 
 func (m *mixture) job(dir string, shard client.Shard) backup.Job {
-	return backup.Job{Client: m.admin, Dir: dir, Shard: shard, Notify: func(string) {}, Progress: func(_, _ int64) {}}
+	return backup.Job{Client: m.admin, Location: dir, Shard: shard, Notify: func(string) {}, Progress: func(_, _ int64) {}}
 }
 
 func (m *mixture) backUp() {
@@ -237,6 +240,18 @@ func (m *mixture) backUp() {
 	_, err := backup.Take(m.ctx, m.job(dir, client.Shard{}), "")
 	m.check(err)
 	m.backups = append(m.backups, modelInstant{dir, m.table.clone()})
+}
+
+// backUpChanges runs a continuous backup for one more round.
+func (m *mixture) backUpChanges() {
+	ctx, stop := context.WithCancel(m.ctx)
+	defer stop()
+	name := fmt.Sprint("round-", m.step)
+	m.check(backup.Continue(ctx, m.job(m.dir+"/continuous", client.Shard{}), backup.Pace{Every: time.Second, Keep: backup.DefaultKeep, Covered: func(r backup.Round) {
+		m.covered[name] = r.SnapshotTime
+		stop()
+	}}))
+	m.backups = append(m.backups, modelInstant{name, m.table.clone()})
 }
 
 func (m *mixture) restore() { m.restoreAs(client.Shard{}) }
@@ -249,6 +264,9 @@ func (m *mixture) restoreAs(shard client.Shard) {
 		m.backUp()
 	}
 	from, choice := m.backups[m.Rand.IntN(len(m.backups))], backup.Choice{Tables: []string{"beside", mixedTable}, Replace: true}
+	if at, isRound := m.covered[from.name]; isRound {
+		from.name, choice.At = m.dir+"/continuous", at
+	}
 	next, revives := m.table.restored(m.step, from.modelTable)
 	if len(m.table.counts) > 0 && slices.ContainsFunc(m.table.columns, func(c modelColumn) bool { return from.column(c.name).name == "" }) {
 		err := m.untilSure(func() error { _, err := backup.Restore(m.ctx, m.job(from.name, shard), choice); return err })

@@ -9,7 +9,11 @@ import (
 // Job is what a backup and a restore both need.
 type Job struct {
 	Client *client.Client
-	Dir    string
+	// Location is a folder, or s3://bucket/prefix.
+	Location string
+	// EncryptTo is only for a backup, and Identities only for a restore.
+	EncryptTo  Recipients
+	Identities Identities
 	// Shard has this machine's parts. Whichever machine is done last finishes the whole.
 	Shard client.Shard
 	// LeaseSeconds, unless it is nil, is the lease of a backup's snapshot, or of a restore's hidden tables.

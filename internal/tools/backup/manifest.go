@@ -1,37 +1,38 @@
-// Package backup copies a whole cluster into a folder, and back. The reasons for its design are in journal/backups.md.
+// Package backup copies a whole cluster into a folder or a bucket, once or continuously, and back. The reasons for its design are in journal/backups.md and journal/continuous-backups.md.
 //
 // Invariants:
-//   - A folder has a manifest only once every file that it lists is durable. The manifest has the SHA-256 of each, and of itself.
-//   - A finished backup is never changed, and a restore writes nothing to its folder.
-//   - No row is sent to a cluster from a file that has not been checked, and a restore's tables take their names in one step.
+//   - A manifest, or an entry of a continuous backup's journal, appears only once every file that it lists is durable. It has the SHA-256 of each, and of itself.
+//   - Neither is ever changed, nor is a file that it lists. A restore writes nothing to its location.
+//   - A cluster stores no part from a file that has not been checked, and a restore's tables take their names in one step.
+//   - With recipients, no row, key or grant is written anywhere in the clear.
 package backup
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/hex"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
+	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-const currentFormat = 1
-
 // Manifest describes a whole backup.
 type Manifest struct {
-	Snapshot     string                   `json:"snapshot"`
-	SnapshotTS   client.Timestamp         `json:"snapshot_ts,string"`
+	Snapshot     string                   `json:"snapshot,omitempty"`
+	SnapshotTS   client.Timestamp         `json:"snapshot_ts,string,omitempty"`
 	SnapshotTime time.Time                `json:"snapshot_time,omitzero"`
-	KeysSHA256   string                   `json:"keys_sha256"` // as the file of keys gives it
+	KeysSHA256   string                   `json:"keys_sha256,omitempty"` // in format 1, as the file of keys gives it
+	Keys         File                     `json:"keys,omitzero"`         // in format 2
+	Recipients   Recipients               `json:"recipients,omitempty"`
 	Schedules    []client.ScheduleRequest `json:"schedules,omitempty"`
 	Drops        []client.Drop            `json:"drops,omitzero"`
 	Tables       []Table                  `json:"tables,omitempty"`
+	// Continuous is set in format 3, which has nothing else but the recipients.
+	Continuous *Origin `json:"continuous,omitempty"`
 
 	sha256 string
 }
@@ -40,82 +41,90 @@ type Manifest struct {
 type Table struct {
 	Definition client.Table `json:"definition"`
 	Parts      []Part       `json:"parts"`
+
+	// A restore from a continuous backup applies changes to those parts, a round at a time, and must then have the totals.
+	changes [][]Part
+	totals  *totals
 }
 
 // Part is some consecutive rows of a table, in a file of compressed NDJSON. A part without rows has no file.
 type Part struct {
-	Number    int             `json:"number"` // within the whole backup
-	Rows      int64           `json:"rows"`
-	Bytes     int64           `json:"bytes"` // of NDJSON
-	FileBytes int64           `json:"file_bytes,omitempty"`
-	SHA256    string          `json:"sha256,omitempty"` // of the file
+	Number int   `json:"number"` // within the whole backup
+	Rows   int64 `json:"rows"`
+	Bytes  int64 `json:"bytes"` // of NDJSON
+	File
+	// An encrypted backup has SealedKey in place of FirstKey.
 	FirstKey  json.RawMessage `json:"first_key,omitempty"`
+	SealedKey []byte          `json:"sealed_first_key,omitempty"`
 }
 
-// envelope is the form of every JSON file in a backup. The hash is that of the content without white space.
-type envelope struct {
-	Format  int             `json:"format"`
-	SHA256  string          `json:"sha256"`
-	Content json.RawMessage `json:"content"`
-}
-
-func hashOf(content json.RawMessage) string {
-	var compact bytes.Buffer
-	_ = json.Compact(&compact, content) // if there is no content, the hash does not match
-	sum := sha256.Sum256(compact.Bytes())
-	return hex.EncodeToString(sum[:])
-}
-
-// readJSON checks a file's envelope, and returns its hash.
-func readJSON(path string, into any) (sum string, _ error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return "", err
+func (p Part) checkSize(ctx context.Context, s store) error {
+	if p.Rows == 0 {
+		return nil
 	}
-	var e envelope
-	switch err = json.Unmarshal(text, &e); {
-	case err != nil:
-	case e.Format > currentFormat:
-		return "", fmt.Errorf("%s has format %d, and needs a later release", path, e.Format)
-	case e.Format != currentFormat || hashOf(e.Content) != e.SHA256:
-		err = errors.New("it does not match its own SHA-256")
-	default:
-		err = json.Unmarshal(e.Content, into)
-	}
-	if err != nil {
-		return "", fmt.Errorf("%s is damaged: %w", path, err)
-	}
-	return e.SHA256, nil
+	return p.File.checkSize(ctx, s)
 }
 
-func (f folder) readManifest() (m Manifest, err error) {
-	switch m.sha256, err = readJSON(f.manifest(), &m); {
-	case errors.Is(err, fs.ErrNotExist) && exists(folderAt(f.partial()).manifest()):
-		return m, fmt.Errorf("the backup in %s was never finished, but %s has some of its tables", f, f.partial())
-	case errors.Is(err, fs.ErrNotExist) && exists(f.work()):
-		return m, fmt.Errorf("the backup in %s was never finished", f)
-	case errors.Is(err, fs.ErrNotExist):
-		return m, fmt.Errorf("there is no backup in %s: it lacks %s", f, manifestName)
+func (p Part) check(ctx context.Context, s store, ids Identities) error {
+	if p.Rows == 0 {
+		return nil
+	}
+	return p.File.check(ctx, s, ids)
+}
+
+// findFile gives a part of format 1 the name of its file.
+func (p *Part) findFile(instant client.Timestamp, table string) {
+	if p.Name == "" && p.Rows > 0 {
+		p.Name = partName(instant, table, p.Number) + partSuffix
+	}
+}
+
+func readManifest(ctx context.Context, s store) (m Manifest, _ error) {
+	e, err := readJSON(ctx, s, manifestName, &m)
+	switch missing := errors.Is(err, fs.ErrNotExist); {
+	case missing && seems(ctx, s.Sub(partialFolder), manifestName):
+		return m, fmt.Errorf("the backup in %s was never finished, but %s has some of its tables", s.URL(""), s.URL(partialFolder))
+	case missing && seems(ctx, s, workFolder):
+		return m, fmt.Errorf("the backup in %s was never finished", s.URL(""))
+	case missing:
+		return m, fmt.Errorf("there is no backup in %s: it lacks %s", s.URL(""), manifestName)
 	case err != nil:
 		return m, err
+	case (e.Format == continuousFormat) != (m.Continuous != nil) || (e.Format == namingFormat) != (m.Keys != File{}) || e.Format == plainFormat && m.KeysSHA256 == "":
+		return m, fmt.Errorf("%s is damaged: it is no manifest of format %d", s.URL(manifestName), e.Format)
 	}
+	m.sha256 = e.SHA256
 	for _, t := range m.Tables {
-		if _, err := schema.Compile(t.Definition); err != nil { // which makes its name safe in a path
-			return m, fmt.Errorf("%s has a bad table: %w", f.manifest(), err)
-		} else if len(t.Parts) == 0 {
-			return m, fmt.Errorf("%s lists no part of table %q", f.manifest(), t.Definition.Name)
+		if err := t.vet(s.URL(manifestName)); err != nil {
+			return m, err
+		}
+		for i := range t.Parts {
+			t.Parts[i].findFile(m.SnapshotTS, t.Definition.Name)
 		}
 	}
 	return m, nil
 }
 
-// readKeys returns the settings that are secret.
-func (f folder) readKeys(m Manifest) (s client.Settings, _ error) {
-	sum, err := readJSON(f.keys(), &s)
-	if err == nil && sum != m.KeysSHA256 {
-		err = fmt.Errorf("%s is from another backup", f.keys())
+func (t Table) vet(where string) error {
+	if _, err := schema.Compile(t.Definition); err != nil { // which makes its name safe in a path
+		return fmt.Errorf("%s has a bad table: %w", where, err)
+	} else if len(t.Parts) == 0 {
+		return fmt.Errorf("%s lists no part of table %q", where, t.Definition.Name)
 	}
-	return s, err
+	return nil
+}
+
+// readKeys returns the settings that are secret.
+func (m Manifest) readKeys(ctx context.Context, s store, ids Identities) (keys client.Settings, err error) {
+	if m.Keys != (File{}) {
+		err = m.Keys.readJSON(ctx, s, ids, &keys)
+		return keys, err
+	}
+	e, err := readJSON(ctx, s, keysName, &keys)
+	if err == nil && e.SHA256 != m.KeysSHA256 {
+		err = fmt.Errorf("%s is from another backup", s.URL(keysName))
+	}
+	return keys, err
 }
 
 // Summary says what a backup has, or what was restored of it.
@@ -130,15 +139,27 @@ type Summary struct {
 	Rows         int64            `json:"rows"`
 	Bytes        int64            `json:"bytes"` // of NDJSON
 	FileBytes    int64            `json:"file_bytes"`
+	// Spans are the times that a continuous backup covers. Only [Verify] gives them.
+	Spans []Span `json:"spans,omitempty"`
 }
 
 func (m Manifest) summary(finished bool) Summary {
 	s := Summary{Finished: finished, Partial: isPartial(m.Snapshot), SnapshotTS: m.SnapshotTS, SnapshotTime: m.SnapshotTime, Tables: []string{}}
 	for _, t := range m.Tables {
 		s.Tables = append(s.Tables, t.Definition.Name)
-		for _, p := range t.Parts {
-			s.Rows, s.Bytes, s.FileBytes = s.Rows+p.Rows, s.Bytes+p.Bytes, s.FileBytes+p.FileBytes
+		rows, bytes, fileBytes := sumOf(t.Parts)
+		if t.totals != nil {
+			rows, bytes = t.totals.Rows, t.totals.Bytes
 		}
+		_, _, changes := sumOf(slices.Concat(t.changes...))
+		s.Rows, s.Bytes, s.FileBytes = s.Rows+rows, s.Bytes+bytes, s.FileBytes+fileBytes+changes
 	}
 	return s
+}
+
+func sumOf(parts []Part) (rows, bytes, fileBytes int64) {
+	for _, p := range parts {
+		rows, bytes, fileBytes = rows+p.Rows, bytes+p.Bytes, fileBytes+p.FileBytes
+	}
+	return rows, bytes, fileBytes
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
@@ -19,20 +18,20 @@ func (t *taking) saveWhatServes(ctx context.Context) error {
 		return nil
 	}
 	job := t.Job
-	job.Dir = t.partial()
-	part := newTaking(job, t.given)
-	if m, err := part.readManifest(); err == nil && !exists(part.folder.plan()) {
-		return fmt.Errorf("%s has the tables that served at %s, and is left alone", job.Dir, m.SnapshotTime.UTC().Format("2006-01-02 15:04:05 MST"))
+	job.Location = t.store.URL(partialFolder)
+	part := newTaking(job, t.store.Sub(partialFolder), t.given)
+	if m, err := readManifest(ctx, part.store); err == nil && !seems(ctx, part.store, planName) {
+		return fmt.Errorf("%s has the tables that served at %s, and is left alone", job.Location, m.SnapshotTime.UTC().Format("2006-01-02 15:04:05 MST"))
 	}
 	part.only = serving
-	t.Notify(fmt.Sprintf("saving every table but %s in %s", strings.Join(down, ", "), job.Dir))
+	t.Notify(fmt.Sprintf("saving every table but %s in %s", strings.Join(down, ", "), job.Location))
 	switch summary, err := part.take(ctx); {
 	case err != nil:
 		return fmt.Errorf("nor could the tables that serve be saved: %w", err)
 	case !summary.Finished:
-		return fmt.Errorf("this shard's parts of the tables that serve are saved in %s, and the last shard finishes that", job.Dir)
+		return fmt.Errorf("this shard's parts of the tables that serve are saved in %s, and the last shard finishes that", job.Location)
 	}
-	return fmt.Errorf("the tables that serve are saved in %s, which can be restored", job.Dir)
+	return fmt.Errorf("the tables that serve are saved in %s, which can be restored", job.Location)
 }
 
 // sortTables returns no table unless the cluster soon says which are down.
@@ -55,21 +54,25 @@ func (t *taking) sortTables(ctx context.Context) (serving, down []string) {
 }
 
 // begin asks for the instant of some snapshot, which is of every table unless the run is for only some.
-func (t *taking) begin(ctx context.Context, snapshot string) (client.Backup, error) {
+func (t *taking) begin(ctx context.Context, snapshot string) (plan, error) {
 	if t.only != nil {
 		_, err := t.Client.CreateSnapshot(ctx, client.SnapshotRequest{Name: snapshot, Tables: t.only, LeaseSeconds: t.LeaseSeconds})
 		if err != nil && client.CodeOf(err) != client.AlreadyExists { // another shard has chosen the tables
-			return client.Backup{}, err
+			return plan{}, err
 		}
 	}
-	return t.Client.BeginBackup(ctx, client.BackupRequest{Snapshot: snapshot, LeaseSeconds: t.LeaseSeconds})
+	backup, err := t.Client.BeginBackup(ctx, client.BackupRequest{Snapshot: snapshot, LeaseSeconds: t.LeaseSeconds})
+	if err != nil {
+		return plan{}, err
+	}
+	return newPlan(backup, t.EncryptTo)
 }
 
 func isPartial(snapshot string) bool { return strings.HasPrefix(snapshot, partialPrefix) }
 
 // partialInstants returns the snapshots of the partial backups that were begun for a whole one, on any machine.
 func (t *taking) partialInstants(ctx context.Context, whole Manifest) (names []string, _ error) {
-	own, _ := folderAt(t.partial()).readPlan() // one that cannot be read names nothing
+	own, _ := readPlan(ctx, t.store.Sub(partialFolder)) // one that cannot be read names nothing
 	live, err := t.Client.Snapshots(ctx)
 	for _, s := range live {
 		if isPartial(s.Name) && (s.Name == own.Snapshot || nameOf(s.Name) == nameOf(whole.Snapshot)) {
@@ -80,9 +83,11 @@ func (t *taking) partialInstants(ctx context.Context, whole Manifest) (names []s
 }
 
 // removeUnfinishedPartial leaves one that was finished.
-func (f folder) removeUnfinishedPartial() error {
-	if part := folderAt(f.partial()); exists(part.work()) && !exists(part.manifest()) {
-		return os.RemoveAll(f.partial())
+func (t *taking) removeUnfinishedPartial(ctx context.Context) error {
+	part := t.store.Sub(partialFolder)
+	finished, err := part.Has(ctx, manifestName)
+	if err != nil || finished || !seems(ctx, part, workFolder) {
+		return err
 	}
-	return nil
+	return t.store.Remove(ctx, partialFolder+"/")
 }

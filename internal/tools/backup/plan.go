@@ -2,15 +2,11 @@ package backup
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"strings"
-
-	"github.com/gofrs/flock"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -23,7 +19,7 @@ const (
 	beginTries = 10
 )
 
-var errBegunAgain = errors.New("another shard has begun the backup again at a later instant: run this one again")
+var errBegunAgain = errors.New("another shard, or another tidemark backup, has begun the backup again at a later instant: run this one again")
 
 // snapshotFor names the snapshot of one attempt at a backup, counting from 1. A snapshot's name cannot be used twice.
 func (t *taking) snapshotFor(name string, attempt int) string {
@@ -41,21 +37,48 @@ func nameOf(snapshot string) string {
 	return name
 }
 
-// readPlan returns an empty plan if the folder has none.
-func (f folder) readPlan() (plan client.Backup, _ error) {
-	if _, err := readJSON(f.plan(), &plan); !errors.Is(err, fs.ErrNotExist) {
-		return plan, err
+// plan is what an unfinished backup is to hold.
+type plan struct {
+	client.Backup
+	Recipients Recipients `json:"recipients,omitempty"`
+	// SealedKeys is the file of keys, if that is encrypted. The settings then lack what it has.
+	SealedKeys []byte `json:"sealed_keys,omitempty"`
+}
+
+func newPlan(backup client.Backup, to Recipients) (p plan, err error) {
+	p = plan{Backup: backup, Recipients: to}
+	if len(to) == 0 {
+		return p, nil
 	}
-	return plan, nil
+	text, _, err := p.keysFile()
+	if err == nil {
+		p.SealedKeys, err = to.seal(text)
+	}
+	p.Settings.Keys, p.Settings.SigningKey = nil, nil
+	return p, err
+}
+
+// keysFile returns no hash of one that is encrypted.
+func (p plan) keysFile() (text []byte, sum string, _ error) {
+	if p.SealedKeys != nil {
+		return p.SealedKeys, "", nil
+	}
+	return wrap(plainFormat, client.Settings{Keys: p.Settings.Keys, SigningKey: p.Settings.SigningKey})
+}
+
+// readPlan returns an empty plan if there is none.
+func readPlan(ctx context.Context, s store) (p plan, _ error) {
+	if _, err := readJSON(ctx, s, planName, &p); !errors.Is(err, fs.ErrNotExist) {
+		return p, err
+	}
+	return p, nil
 }
 
 // lockPlan returns the plan of an unfinished backup. Until unlock is called, no other shard finishes that or begins again.
-func (t *taking) lockPlan(ctx context.Context) (saved client.Backup, unlock func(), err error) {
-	lock := flock.New(t.work() + "plan.lock")
-	_, _ = lock.TryLockContext(ctx, lockGrace/100) // a file system without locks keeps nobody out
-	unlock = func() { _ = lock.Close() }
-	if err = errors.Join(ctx.Err(), t.checkFolder()); err == nil {
-		saved, err = t.readPlan()
+func (t *taking) lockPlan(ctx context.Context) (saved plan, unlock func(), err error) {
+	unlock, _ = t.store.Lock(ctx, workFolder+"plan.lock") // it fails only once ctx has ended
+	if err = errors.Join(ctx.Err(), t.checkFolder(ctx)); err == nil {
+		saved, err = readPlan(ctx, t.store)
 	}
 	if err != nil {
 		unlock()
@@ -65,15 +88,18 @@ func (t *taking) lockPlan(ctx context.Context) (saved client.Backup, unlock func
 
 // settlePlan finds the backup that the folder has begun, or else begins one.
 func (t *taking) settlePlan(ctx context.Context) (err error) {
-	if t.plan, err = t.readPlan(); err != nil {
+	if t.plan, err = readPlan(ctx, t.store); err != nil {
 		return err
 	}
 	earlier := t.plan.SnapshotTS
 	if earlier != 0 {
+		if err := t.EncryptTo.checkSame(t.plan.Recipients, t.store.URL("")); err != nil {
+			return err
+		}
 		if goesOn, err := t.canGoOn(ctx); goesOn || err != nil {
 			return err
 		}
-		t.plan = client.Backup{}
+		t.plan = plan{}
 	}
 	begin := t.beginNamed
 	if t.given == "" {
@@ -90,13 +116,13 @@ func (t *taking) settlePlan(ctx context.Context) (err error) {
 
 func (t *taking) canGoOn(ctx context.Context) (bool, error) {
 	if name := nameOf(t.plan.Snapshot); t.given != "" && t.given != name {
-		return false, fmt.Errorf("%s has an unfinished backup named %q: go on with that, or choose another folder", t.folder, name)
+		return false, fmt.Errorf("%s has an unfinished backup named %q: go on with that, or choose another folder", t.store.URL(""), name)
 	}
 	live, err := t.Client.Snapshots(ctx)
 	if err != nil {
 		return false, err
 	}
-	if slices.ContainsFunc(live, func(s client.Snapshot) bool { return s.Name == t.plan.Snapshot && s.SnapshotTS == t.plan.SnapshotTS }) || t.hasItsParts() {
+	if slices.ContainsFunc(live, func(s client.Snapshot) bool { return s.Name == t.plan.Snapshot && s.SnapshotTS == t.plan.SnapshotTS }) || t.hasItsParts(ctx) {
 		return true, nil
 	}
 	if t.given == "" {
@@ -106,12 +132,11 @@ func (t *taking) canGoOn(ctx context.Context) (bool, error) {
 }
 
 // hasItsParts reports whether the shard has no more use for the instant. With the other machines' folders, its parts may make a whole backup.
-func (t *taking) hasItsParts() bool {
-	return !slices.ContainsFunc(layOut(t.plan), func(l layout) bool {
+func (t *taking) hasItsParts(ctx context.Context) bool {
+	return !slices.ContainsFunc(layOut(t.plan.Backup), func(l layout) bool {
 		return slices.ContainsFunc(l.numbers(t.Shard), func(number int) bool {
-			var r receipt
-			_, err := readJSON(t.receipt(t.plan.SnapshotTS, number), &r)
-			return err != nil || r.checkSize(t.part(t.plan.SnapshotTS, l.Definition.Name, number)) != nil
+			r, err := t.readReceipt(ctx, l, number)
+			return err != nil || r.checkSize(ctx, t.store) != nil
 		})
 	})
 }
@@ -130,7 +155,7 @@ func (t *taking) checkCluster(ctx context.Context) (err error) {
 	} else if client.CodeOf(err) == client.SnapshotExpired {
 		return nil
 	}
-	return errors.Join(fmt.Errorf("the unfinished backup in %s may be of another cluster, so it is left alone", t.folder), err)
+	return errors.Join(fmt.Errorf("the unfinished backup in %s may be of another cluster, so it is left alone", t.store.URL("")), err)
 }
 
 // beginNamed passes over the attempts whose instants the cluster has ended by itself, so every shard comes to the same one.
@@ -150,8 +175,8 @@ func (t *taking) beginUnnamed(ctx context.Context) (err error) {
 	snapshot := t.plan.Snapshot
 	for range beginTries {
 		if snapshot == "" { // the name is saved first, or a kill could leave a snapshot that no run knows of
-			snapshot = t.snapshotFor(strings.ToLower(rand.Text()[:12]), 1)
-			if _, err := t.writeJSON(t.folder.plan(), client.Backup{Snapshot: snapshot}); err != nil {
+			snapshot = t.snapshotFor(newTag(), 1)
+			if err := t.writeJSON(ctx, planName, plan{Backup: client.Backup{Snapshot: snapshot}}); err != nil {
 				return err
 			}
 		}
@@ -174,23 +199,22 @@ func (t *taking) savePlan(ctx context.Context, earlier client.Timestamp) error {
 	defer unlock()
 	switch saved.SnapshotTS {
 	case t.plan.SnapshotTS:
-		return nil
+		return t.EncryptTo.checkSame(saved.Recipients, t.store.URL(""))
 	case 0, earlier:
-		if _, err := t.writeJSON(t.folder.plan(), t.plan); err != nil {
+		if err := t.writeJSON(ctx, planName, t.plan); err != nil || !t.isOnDisk() { // without locks, another may be finishing with those parts
 			return err
 		}
-		return t.removePartsBesides(t.plan.SnapshotTS)
+		return t.removeParts(ctx, func(name string) bool { return !strings.Contains(name, "-"+t.plan.SnapshotTS.String()+".") })
 	}
 	return errBegunAgain
 }
 
-// removePartsBesides removes the parts of all other instants.
-func (f folder) removePartsBesides(instant client.Timestamp) error {
-	parts, err := fs.Glob(os.DirFS(f.tables()), "*/part-*"+partSuffix)
-	for _, path := range parts {
-		if !strings.HasSuffix(path, "-"+instant.String()+partSuffix) {
-			err = errors.Join(err, os.RemoveAll(f.tables()+path))
-		}
+func (t *taking) removeParts(ctx context.Context, unwanted func(name string) bool) error {
+	names, err := t.store.List(ctx, tablesFolder, "")
+	if err != nil {
+		return err
 	}
-	return err
+	return t.store.Remove(ctx, slices.DeleteFunc(names, func(name string) bool {
+		return !strings.Contains(name, "/part-") || !strings.HasSuffix(strings.TrimSuffix(name, encryptedSuffix), partSuffix) || !unwanted(name)
+	})...)
 }

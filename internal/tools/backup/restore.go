@@ -15,7 +15,11 @@ import (
 
 // Choice says what to restore.
 type Choice struct {
-	Tables  []string // nil for all
+	Tables []string // nil for all
+	// As, unless it is empty, is the name under which the only one of Tables comes back.
+	As string
+	// At, unless it is zero, asks for the last instant at or before that time.
+	At      time.Time
 	Replace bool
 	NoKeys  bool // leaves out the API keys and the signing key, and does not read their file
 	// ReviveColumns lets a dropped column's values into a later column of its name.
@@ -44,16 +48,17 @@ var errUnsettled = errors.New("either every table has been restored or none has,
 type restoring struct {
 	Job
 	Choice
-	folder
+	store    store
 	backup   Manifest // with only the chosen tables
 	settings client.Settings
 	partial  bool // some tables were not chosen
 	restore  client.Restore
+	spans    []span // of all shards
 }
 
 // Restore sends a shard's parts to the cluster, unless it has them. Once it has all, every table takes its name in one step.
 func Restore(ctx context.Context, job Job, choice Choice) (Restored, error) {
-	r := &restoring{Job: job, Choice: choice, folder: folderAt(job.Dir)}
+	r := &restoring{Job: job, Choice: choice}
 	finished, err := r.run(ctx)
 	switch {
 	case client.CodeOf(err) == client.Pending:
@@ -75,10 +80,15 @@ func (r *restoring) lease() time.Duration {
 }
 
 func (r *restoring) run(ctx context.Context) (finished bool, err error) {
-	if err := r.open(); err != nil {
+	if err := r.open(ctx); err != nil {
 		return false, err
 	}
-	spans, err := r.spans()
+	var changes spill
+	defer changes.close()
+	if err := r.divide(ctx, &changes); err != nil {
+		return false, err
+	}
+	spans, err := r.ownSpans(ctx)
 	if err != nil || len(spans) == 0 && len(r.backup.Tables) > 0 { // the other shards may have finished, and it must not begin anew
 		return false, err
 	}
@@ -94,7 +104,9 @@ func (r *restoring) run(ctx context.Context) (finished bool, err error) {
 	}
 	// A load that has ended may have been finished by another shard, which the next call tells.
 	unsent := r.send(ctx, spans)
-	if unsent != nil && client.CodeOf(unsent) != client.NotFound {
+	if errors.Is(unsent, errOtherTotals) { // the next run would find every part there, and finish
+		return false, errors.Join(unsent, r.Client.AbandonLoad(context.WithoutCancel(ctx), r.restore.Loads[0].Load.ID))
+	} else if unsent != nil && client.CodeOf(unsent) != client.NotFound {
 		r.leave(ctx)
 		return false, unsent
 	}
@@ -132,30 +144,6 @@ func (r *restoring) refusesExports(ctx context.Context) bool {
 	return err == nil && slices.ContainsFunc(status.Nodes, func(n client.Node) bool { return n.Role == "storage" && n.DiskPressure > 0 })
 }
 
-// open reads what has been chosen of the backup, but for its parts.
-func (r *restoring) open() (err error) {
-	if r.backup, err = r.readManifest(); err == nil && !r.NoKeys {
-		r.settings, err = r.readKeys(r.backup)
-	}
-	r.settings.Schedules = r.backup.Schedules
-	if err != nil || r.Tables == nil {
-		return err
-	}
-	left := map[string]bool{}
-	for _, t := range r.backup.Tables {
-		left[t.Definition.Name] = true
-	}
-	for _, name := range r.Tables {
-		if _, has := left[name]; !has {
-			return fmt.Errorf("the backup has no table %q", name)
-		}
-		left[name] = false
-	}
-	r.backup.Tables = slices.DeleteFunc(r.backup.Tables, func(t Table) bool { return left[t.Definition.Name] })
-	r.settings, r.partial = r.settings.Without(func(table string) bool { return left[table] }), len(r.backup.Tables) < len(left)
-	return nil
-}
-
 // endNamesWithoutTables is for a backup of an earlier release, whose readers' and writers' keys kept the names of deleted tables.
 func (r *restoring) endNamesWithoutTables() {
 	for i, k := range r.settings.Keys {
@@ -178,10 +166,8 @@ func (r *restoring) share() *client.RestoreShard {
 		return nil
 	}
 	working := map[int]bool{}
-	for _, t := range r.backup.Tables {
-		for _, p := range t.partsToSend() {
-			working[p.Number%r.Shard.N] = true
-		}
+	for _, s := range r.spans {
+		working[s.number%r.Shard.N] = true
 	}
 	return &client.RestoreShard{Name: r.Shard, Working: len(working)}
 }

@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"io/fs"
 	"slices"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/system/durable"
 )
 
 // lockGrace is how long a run that was killed may take to let go of its lock.
@@ -20,18 +17,22 @@ const lockGrace = 2 * time.Second
 // taking is one run of a backup. All of its state is in the folder.
 type taking struct {
 	Job
-	folder
+	store store
 	given string // the backup's name, if the user has chosen it
 	// only, unless it is nil, limits the backup to some tables.
 	only []string
 	// plan has only the snapshot's name until the cluster has answered.
-	plan  client.Backup
+	plan  plan
 	meter meter
 }
 
 // Take takes a backup, or goes on with the one that the folder has begun. Machines that give the same name, unless that is empty, get the same instant.
 func Take(ctx context.Context, job Job, name string) (Summary, error) {
-	t := newTaking(job, name)
+	s, err := openStore(ctx, job.Location)
+	if err != nil {
+		return Summary{}, err
+	}
+	t := newTaking(job, s, name)
 	summary, err := t.take(ctx)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == client.Unavailable && ctx.Err() == nil {
 		err = errors.Join(err, t.saveWhatServes(ctx))
@@ -39,16 +40,42 @@ func Take(ctx context.Context, job Job, name string) (Summary, error) {
 	return summary, err
 }
 
-func newTaking(job Job, name string) *taking {
-	return &taking{Job: job, folder: folderAt(job.Dir), given: name, meter: meter{report: job.Progress}}
+func newTaking(job Job, s store, name string) *taking {
+	return &taking{Job: job, store: s, given: name, meter: meter{report: job.Progress}}
+}
+
+func (t *taking) isOnDisk() bool {
+	_, is := t.store.(*disk)
+	return is
+}
+
+// format says whether each file gets a name of its own. Otherwise two runs must write the same rows under a name, and be kept apart by locks.
+func (t *taking) format() int {
+	if t.isOnDisk() && len(t.EncryptTo) == 0 {
+		return plainFormat
+	}
+	return namingFormat
+}
+
+func (t *taking) writeJSON(ctx context.Context, name string, value any) error {
+	return writeJSON(ctx, t.store, name, t.format(), value)
 }
 
 func (t *taking) take(ctx context.Context) (Summary, error) {
-	late := exists(t.manifest())
+	late, err := t.store.Has(ctx, manifestName)
+	if err != nil {
+		return Summary{}, err
+	}
 	m, err := t.run(ctx)
 	if err != nil { // the backup may have been finished by another shard, or by a run that was then killed
-		if whole, failed := t.readManifest(); failed == nil && t.isOwn(whole, late) {
+		if whole, failed := readManifest(ctx, t.store); failed == nil && t.isOwn(ctx, whole, late) {
 			m, err = &whole, nil
+		} else if failed == nil && !late {
+			err = fmt.Errorf("another tidemark backup has written %s meanwhile, and this one has been given up", t.store.URL(""))
+			t.giveUp(ctx, whole.Snapshot)
+			err = errors.Join(err, t.removeUnlisted(ctx, whole))
+		} else if errors.Is(err, errBegunAgain) {
+			t.giveUp(ctx, "")
 		}
 	}
 	switch {
@@ -62,39 +89,50 @@ func (t *taking) take(ctx context.Context) (Summary, error) {
 
 // isOwn tells the backup that this run was to take from an earlier one, which must not pass for new.
 // late says that it was finished before the run began, which is to be expected only of a shard that has no part.
-func (t *taking) isOwn(finished Manifest, late bool) bool {
+func (t *taking) isOwn(ctx context.Context, finished Manifest, late bool) bool {
 	hasPart := slices.ContainsFunc(finished.Tables, func(table Table) bool {
 		return slices.ContainsFunc(table.Parts, func(p Part) bool { return t.Shard.Has(p.Number) })
 	})
-	return (t.given == "" || t.given == nameOf(finished.Snapshot)) && (t.Shard.N > 1 && (!late || !hasPart) || exists(t.folder.plan()))
+	if finished.Continuous != nil || !slices.Equal(finished.Recipients, t.EncryptTo) || t.given != "" && t.given != nameOf(finished.Snapshot) {
+		return false
+	}
+	untidied, _ := readPlan(ctx, t.store) // one that cannot be read is of no instant
+	return t.Shard.N > 1 && (!late || !hasPart) || untidied.Snapshot == finished.Snapshot && (late || t.plan.Snapshot == finished.Snapshot)
+}
+
+// giveUp lets go of an instant that no other run knows of, since another's has taken its place.
+func (t *taking) giveUp(ctx context.Context, others string) {
+	if t.given == "" && t.plan.SnapshotTS != 0 && t.plan.Snapshot != others {
+		_ = t.Client.DeleteSnapshot(ctx, t.plan.Snapshot) // otherwise its lease runs out
+	}
 }
 
 // run returns no manifest while other shards are still at work.
 func (t *taking) run(ctx context.Context) (*Manifest, error) {
-	if err := t.checkFolder(); err != nil {
+	if err := t.checkFolder(ctx); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(t.work(), private); err != nil {
+	if err := t.store.Prepare(ctx, workFolder); err != nil {
 		return nil, err
 	}
-	lock := flock.New(fmt.Sprintf("%sshard-%d.lock", t.work(), t.Shard.I))
-	defer lock.Close()
 	patience, cancel := context.WithTimeout(ctx, lockGrace)
 	defer cancel()
-	if _, err := lock.TryLockContext(patience, lockGrace/100); errors.Is(err, context.DeadlineExceeded) { // a file system without locks keeps nobody out
-		return nil, fmt.Errorf("another tidemark backup is writing %s", t.folder)
+	unlock, err := t.store.Lock(patience, fmt.Sprintf("%sshard-%d.lock", workFolder, t.Shard.I))
+	defer unlock()
+	if err != nil && ctx.Err() == nil {
+		return nil, fmt.Errorf("another tidemark backup is writing %s", t.store.URL(""))
 	}
-	if err := t.checkFolder(); err != nil {
+	if err := t.checkFolder(ctx); err != nil {
 		return nil, err
 	}
-	if err := os.RemoveAll(t.departure(t.Shard)); err != nil {
+	if err := t.store.Remove(ctx, departureName(t.Shard)); err != nil {
 		return nil, err
 	}
 	if err := t.settlePlan(ctx); err != nil {
 		return nil, err
 	}
 	if !t.hasShare() {
-		return nil, t.noteDeparture()
+		return nil, t.noteDeparture(ctx)
 	}
 	if err := t.fetchParts(ctx); err != nil {
 		if client.CodeOf(err) != client.SnapshotExpired {
@@ -107,23 +145,39 @@ func (t *taking) run(ctx context.Context) (*Manifest, error) {
 
 // hasShare reports whether the shard has anything to do. No other writes the plan.
 func (t *taking) hasShare() bool {
-	return t.Shard.Has(0) || slices.ContainsFunc(layOut(t.plan), func(l layout) bool { return l.numbers(t.Shard) != nil })
+	return t.Shard.Has(0) || slices.ContainsFunc(layOut(t.plan.Backup), func(l layout) bool { return l.numbers(t.Shard) != nil })
 }
 
-func (t *taking) checkFolder() error {
-	if exists(t.manifest()) {
-		return fmt.Errorf("%s has a finished backup, which is left alone: choose another folder", t.folder)
+func (t *taking) checkFolder(ctx context.Context) error {
+	if finished, err := t.store.Has(ctx, manifestName); err != nil {
+		return err
+	} else if finished {
+		return t.errFinished()
 	}
-	for _, path := range []string{t.keys(), t.tables()} {
-		if exists(path) && !exists(t.work()) {
-			return fmt.Errorf("%s is in the way: choose another folder", path)
+	if begun, err := t.store.Has(ctx, workFolder); err != nil || begun {
+		return err
+	}
+	return checkFree(ctx, t.store, keysName, tablesFolder, latestName)
+}
+
+func (t *taking) errFinished() error {
+	return fmt.Errorf("%s has a finished backup, or a continuous one, which is left alone: choose another location", t.store.URL(""))
+}
+
+func checkFree(ctx context.Context, s store, names ...string) error {
+	for _, name := range names {
+		if taken, err := s.Has(ctx, name); err != nil {
+			return err
+		} else if taken {
+			return fmt.Errorf("%s is in the way: choose another location", s.URL(name))
 		}
 	}
 	return nil
 }
 
 func (t *taking) manifestOf(tables []Table) Manifest {
-	return Manifest{Snapshot: t.plan.Snapshot, SnapshotTS: t.plan.SnapshotTS, SnapshotTime: t.plan.SnapshotTime, Schedules: t.plan.Settings.Schedules, Drops: t.plan.Settings.Drops, Tables: tables}
+	return Manifest{Snapshot: t.plan.Snapshot, SnapshotTS: t.plan.SnapshotTS, SnapshotTime: t.plan.SnapshotTime, Recipients: t.plan.Recipients,
+		Schedules: t.plan.Settings.Schedules, Drops: t.plan.Settings.Drops, Tables: tables}
 }
 
 // seal writes the manifest, if every part is there.
@@ -136,28 +190,50 @@ func (t *taking) seal(ctx context.Context) (*Manifest, error) {
 	if saved.SnapshotTS != t.plan.SnapshotTS {
 		return nil, errBegunAgain
 	}
-	t.plan = saved // where locks keep nobody out, two shards must write the same files, although they may have been told of different keys
+	if err := t.EncryptTo.checkSame(saved.Recipients, t.store.URL("")); err != nil {
+		return nil, err
+	}
+	t.plan = saved // where locks keep nobody out, two shards must write the same keys, although they may have been told of different ones
+	work, err := t.listWork(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var tables []Table
-	for _, table := range layOut(t.plan) {
-		parts, err := t.collect(table)
-		if errors.Is(err, errNoReceipt) && t.Shard.N > 1 {
-			return nil, t.depart()
-		} else if err != nil {
+	for _, table := range layOut(t.plan.Backup) {
+		if t.Shard.N > 1 && slices.ContainsFunc(table.numbers(client.Shard{}), func(n int) bool { return !work[receiptName(t.plan.SnapshotTS, n)] }) {
+			return nil, t.depart(ctx, work)
+		}
+		parts, err := t.collect(ctx, table)
+		if err != nil {
 			return nil, err
 		}
-		tables = append(tables, Table{table.Definition, parts})
+		tables = append(tables, Table{Definition: table.Definition, Parts: parts})
 	}
 	m := t.manifestOf(tables)
-	if exists(t.tables()) {
-		err = errors.Join(t.removePartsBesides(m.SnapshotTS), durable.SyncFolder(t.tables())) // a shard's own folder may have brought some
+	return &m, t.publish(ctx, &m)
+}
+
+// publish writes the keys, and then the manifest.
+func (t *taking) publish(ctx context.Context, m *Manifest) error {
+	keys, sum, err := t.plan.keysFile()
+	switch {
+	case err != nil:
+	case t.format() == plainFormat:
+		m.KeysSHA256, err = sum, writeAll(ctx, t.store, keysName, keys)
+	default:
+		m.Keys, err = writeFileOf(ctx, t.store, "keys."+newTag()+".json"+t.EncryptTo.suffix(), keys)
 	}
-	if err = errors.Join(err, durable.SyncFolder(string(t.folder)+"../")); err == nil {
-		m.KeysSHA256, err = t.writeJSON(t.keys(), client.Settings{Keys: t.plan.Settings.Keys, SigningKey: t.plan.Settings.SigningKey})
+	if err != nil {
+		return err
 	}
+	text, _, err := wrap(t.format(), m)
 	if err == nil {
-		_, err = t.writeJSON(t.manifest(), m)
+		err = t.store.Create(ctx, manifestName, text)
 	}
-	return &m, err
+	if errors.Is(err, fs.ErrExist) {
+		return t.errFinished()
+	}
+	return err
 }
 
 // tidy lets go of a finished backup's instant, and of the files that served only to resume it.
@@ -165,16 +241,30 @@ func (t *taking) tidy(ctx context.Context, m Manifest) error {
 	if err := t.release(ctx, m); err != nil {
 		return fmt.Errorf("the backup is whole, but the cluster may still hold its instant, so run it again: %w", err)
 	}
-	if err := t.removeUnfinishedPartial(); err != nil {
-		return err
+	if err := errors.Join(t.removeUnlisted(ctx, m), t.removeUnfinishedPartial(ctx)); err != nil {
+		return fmt.Errorf("the backup is whole, but has files that it does not need, so run it again: %w", err)
 	}
-	_ = os.RemoveAll(t.work()) // on a shared folder, another shard may still have a file open
-	return os.RemoveAll(t.folder.plan())
+	if !t.isOnDisk() {
+		_ = t.store.DiscardDrafts(ctx) // the key may lack the right, and a rule of the bucket can do the same
+	}
+	_ = t.store.Remove(ctx, workFolder) // on a shared folder, another shard may still have a file open
+	return t.store.Remove(ctx, planName)
+}
+
+// removeUnlisted removes the parts that a finished backup does not need. Other runs leave such parts, and a shard's own folder may have brought some.
+func (t *taking) removeUnlisted(ctx context.Context, m Manifest) error {
+	listed := map[string]bool{}
+	for _, table := range m.Tables {
+		for _, p := range table.Parts {
+			listed[p.Name] = true
+		}
+	}
+	return t.removeParts(ctx, func(name string) bool { return !listed[name] })
 }
 
 // release ends the snapshots, and the exports that killed runs have left.
 func (t *taking) release(ctx context.Context, m Manifest) error {
-	settings, err := t.readKeys(m)
+	keys, err := t.Client.Keys(ctx)
 	if err != nil {
 		return err
 	}
@@ -190,8 +280,8 @@ func (t *taking) release(ctx context.Context, m Manifest) error {
 	}
 	exports, err := t.Client.Exports(ctx)
 	for _, e := range exports {
-		byAdmin := func(k client.HashedKey) bool { return k.Name == e.Owner && k.Role == "admin" }
-		if err == nil && slices.Contains(snapshots, e.Snapshot) && e.Reason == "" && slices.ContainsFunc(settings.Keys, byAdmin) {
+		byAdmin := func(k client.Key) bool { return k.Name == e.Owner && k.Role == "admin" }
+		if err == nil && slices.Contains(snapshots, e.Snapshot) && e.Reason == "" && slices.ContainsFunc(keys, byAdmin) {
 			err = t.Client.DeleteExport(ctx, e.ID)
 		}
 	}

@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -32,10 +34,10 @@ func addBackupFlags(cmd *cobra.Command, leaseUsage string) *backupFlags {
 }
 
 // run does a job under a progress bar.
-func (f *backupFlags) run(cmd *cobra.Command, dir string, do func(backup.Job) error) (err error) {
+func (f *backupFlags) run(cmd *cobra.Command, location string, do func(backup.Job) error) (err error) {
 	bar := display.NewBar(cmd.ErrOrStderr())
 	defer bar.Close()
-	job := backup.Job{Dir: dir, Shard: f.shard, Notify: bar.Println, Progress: bar.Set}
+	job := backup.Job{Location: location, Shard: f.shard, Notify: bar.Println, Progress: bar.Set}
 	if job.LeaseSeconds, err = optionalSeconds(cmd, "lease", f.lease); err != nil {
 		return err
 	}
@@ -64,38 +66,54 @@ func describeBackup(s backup.Summary) string {
 		tables = "only the " + tables + " that served in an outage,"
 	}
 	return fmt.Sprintf("%s as of %s: %s rows, %s in %s of files",
-		tables, display.WallTime(s.SnapshotTime), display.Count(s.Rows), display.Size(s.Bytes), display.Size(s.FileBytes))
+		tables, backup.FormatTime(s.SnapshotTime), display.Count(s.Rows), display.Size(s.Bytes), display.Size(s.FileBytes))
 }
 
 func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "backup DIR",
-		Short: "Copy every table at one instant into a folder, with keys, grants and schedules",
-		Long: `Copies every table at one instant into a folder, with the keys' hashes, the grants,
-the schedules and the key that signs manifests. Only you can read its files.
+		Use:   "backup LOCATION",
+		Short: "Copy every table into a folder or a bucket, with keys, grants and schedules, once or continuously",
+		Long: `Copies every table at one instant, with the keys' hashes, the grants, the schedules and the key
+that signs manifests. LOCATION is a folder, which only you can read, or s3://bucket/prefix.
+Credentials and the endpoint come from AWS's usual variables and files.
 
 If it is stopped, run it again, and it goes on with the same instant.
-A folder with a finished backup is refused, and never changed.
+A location with a finished backup is refused, and never changed.
 
-Several machines share a backup with --shard and the same --name. On a shared folder,
-the last of them finishes it. Otherwise copy their folders into one, and run backup on that.`,
+Several machines share a backup with --shard and the same --name. In a bucket or a shared folder,
+the last of them finishes it. Otherwise copy their folders into one, and run backup on that.
+
+With --continuous it runs until it is stopped. It adds the changes at each interval, takes whole
+copies as it needs them, and deletes what --keep no longer needs. Run again, it goes on.
+If two run at once, the later takes over, and the earlier fails.`,
 		Example: `  tidemark backup /backups/0105
-  tidemark backup /mnt/backups/0105 --name 0105 --shard 2/8
-  tidemark verify /backups/0105`,
-		Args: exactArgs("DIR"),
+  tidemark backup s3://backups/0105 --name 0105 --shard 2/8
+  tidemark backup s3://backups/ledger --continuous --every 10s --encrypt-to "$(age-keygen -y key.txt)"`,
+		Args: exactArgs("LOCATION"),
 	}
-	flags := addBackupFlags(cmd, "hold the instant for at most this long (default 8h)")
+	flags, continuous := addBackupFlags(cmd, "hold an instant for at most this long (default 8h)"), addContinuousFlags(cmd)
 	name := cmd.Flags().String("name", "", "a `name` that no finished backup of the cluster has had; all who give it get the same instant")
+	encryptTo := cmd.Flags().StringArray("encrypt-to", nil, "encrypt rows, keys and grants to this age `recipient`; give it again for several")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if flags.shard.N > 1 && *name == "" {
+		if err := continuous.check(cmd); err != nil {
+			return err
+		} else if flags.shard.N > 1 && *name == "" {
 			return usageErrorf("--shard needs --name, or each machine would get an instant of its own")
 		}
+		recipients, err := backup.ParseRecipients(*encryptTo)
+		if err != nil {
+			return usageErrorf("--encrypt-to: %v", err)
+		}
 		var summary backup.Summary
-		err := flags.run(cmd, args[0], func(job backup.Job) (err error) {
+		err = flags.run(cmd, args[0], func(job backup.Job) (err error) {
+			job.EncryptTo = recipients
+			if continuous.on {
+				return continuous.run(cmd, job, flags.json)
+			}
 			summary, err = backup.Take(cmd.Context(), job, *name)
 			return err
 		})
-		if err != nil {
+		if err != nil || continuous.on {
 			return err
 		}
 		return flags.report(cmd, "backed up", summary, summary)
@@ -103,20 +121,48 @@ the last of them finishes it. Otherwise copy their folders into one, and run bac
 	return cmd
 }
 
-func (v *verifyCommand) runOnBackup(cmd *cobra.Command, dir string) error {
-	for _, flag := range []string{"export", "sha256", "checksum", "bytes", "shard"} {
+func addIdentityFlag(cmd *cobra.Command) {
+	cmd.Flags().String("identity", "", "the `file` with the age private key of an encrypted backup")
+}
+
+func readIdentities(cmd *cobra.Command) (backup.Identities, error) {
+	if !cmd.Flags().Changed("identity") {
+		return nil, nil
+	}
+	path := cmd.Flag("identity").Value.String()
+	if strings.HasPrefix(path, "AGE-SECRET-KEY-") { // an error would repeat it
+		return nil, usageErrorf("--identity takes the name of a file, and not the key itself")
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, usageErrorf("--identity: %v", err)
+	}
+	defer file.Close()
+	identities, err := backup.ParseIdentities(file)
+	if err != nil {
+		return nil, usageErrorf("--identity %s: %v", path, err)
+	}
+	return identities, nil
+}
+
+func (v *verifyCommand) runOnBackup(cmd *cobra.Command, location string) error {
+	for _, flag := range []string{"export", "sha256", "checksum", "bytes", "shard", "public-key"} {
 		if cmd.Flags().Changed(flag) {
-			return usageErrorf("%s is a backup, which is checked whole against its own manifest: leave out --%s", dir, flag)
+			return usageErrorf("%s is taken for a backup, which is checked whole against its own manifest: leave out --%s", location, flag)
 		}
 	}
-	summary, err := backup.Verify(cmd.Context(), dir)
+	identities, err := readIdentities(cmd)
 	if err != nil {
-		err = fmt.Errorf("%s is not a whole backup: %w", dir, err)
+		return err
+	}
+	summary, err := backup.Verify(cmd.Context(), location, identities)
+	if err != nil {
+		err, summary.Spans = fmt.Errorf("%s is not a whole backup, or cannot be checked: %w", location, err), nil
 	}
 	if v.json {
-		return errors.Join(err, printJSON(cmd.OutOrStdout(), folderVerdict{Folder: dir, OK: err == nil, CheckedBy: bySHA256, Partial: summary.Partial}))
+		return errors.Join(err, printJSON(cmd.OutOrStdout(), folderVerdict{Folder: location, OK: err == nil, CheckedBy: bySHA256, Partial: summary.Partial, Spans: summary.Spans}))
 	} else if err == nil {
-		_, err = fmt.Fprintln(cmd.OutOrStdout(), "a whole backup of", describeBackup(summary))
+		_, err = fmt.Fprint(cmd.OutOrStdout(), "a whole backup of ", describeBackup(summary), "\n", describeSpans(summary.Spans))
 	}
 	return err
 }

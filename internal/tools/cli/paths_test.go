@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -15,6 +16,9 @@ func TestALocationThatLooksLikeAURLIsNeverTakenForALocalPath(t *testing.T) {
 			"pull ledger -o @", "pull ledger -o x --base @", "pull ledger -o x --base x --changes @", "backup @", "restore @", "verify @", "load ledger @",
 			"tables create @", "ranges rescue x @", "dev --dir @", "node --dir @", "bench --json-file @",
 		} {
+			if strings.HasPrefix(location, "s3://") && slices.Contains([]string{"backup @", "restore @", "verify @"}, line) {
+				continue // that is a bucket
+			}
 			_, stderr := runLine(t, exitUsage, strings.Replace(line, "@", location, 1))
 			if !strings.Contains(stderr, "looks like a URL") || strings.Contains(stderr, "hunter2") {
 				t.Errorf("%s, with %s, printed %q", line, location, stderr)

@@ -50,6 +50,7 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired. Sync has more.`
 		newBenchCommand(),
 		newLoadCommand(),
 		newBackupCommand(),
+		newBackupsCommand(),
 		newRestoreCommand(),
 		newNodeCommand(),
 		newPullCommand(),

@@ -10,6 +10,7 @@ import (
 	"os"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/system/bucket"
 	"github.com/quarrytide/tidemark/internal/tools/cli/display"
 	"github.com/quarrytide/tidemark/internal/tools/mirror/folder"
 	"github.com/quarrytide/tidemark/internal/tools/pull"
@@ -61,7 +62,7 @@ type expectation struct {
 func newVerifyCommand() *cobra.Command {
 	v := new(verifyCommand)
 	cmd := &cobra.Command{
-		Use:   "verify FILE (--export ID | --sha256 HEX | --checksum HEX) | verify FOLDER [--public-key KEY] | verify BACKUP",
+		Use:   "verify FILE (--export ID | --sha256 HEX | --checksum HEX) | verify FOLDER [--public-key KEY] | verify LOCATION [--identity KEY]",
 		Short: "Check that a file or a folder is a copy of an export, or a whole backup",
 		Long: `Verify reads an NDJSON or CSV copy, plain or compressed with zstd (- is stdin), and
 exits with 1 unless it is the export. A Parquet file from pull counts as the NDJSON that its
@@ -74,7 +75,8 @@ The checksum by itself misses reordered lines, and about one in ten thousand swa
 With --public-key, it checks a folder of Parquet parts against its manifest.json, and that against
 the cluster's signature. That needs no cluster. It fails if a part is missing, altered or added.
 
-A folder that sync or backup wrote needs no flag, and no cluster.`,
+A folder that sync or backup wrote needs no flag, and no cluster. A backup may be in s3://bucket/prefix,
+and needs --identity if it is encrypted. For a continuous one, verify lists the spans that it covers.`,
 		Example: `  tidemark verify ledger.ndjson --export "$ID"
   tidemark verify ledger.parquet --sha256 "$(jq -r .sha256 pull.json)"
   tidemark verify ledger.csv.zst --checksum 017d8c2a41e09b3f --bytes 12800000000
@@ -90,6 +92,7 @@ A folder that sync or backup wrote needs no flag, and no cluster.`,
 	flags.Int64Var(&v.bytes, "bytes", 0, "the export's length, to check beside --checksum or --sha256")
 	flags.StringVar(&v.publicKey, "public-key", "", "the `key` that 'tidemark public-key' prints, or a file that has it")
 	flags.TextVar(&v.shard, "shard", client.Shard{}, "with --public-key, check only the parts of shard `I/N`")
+	addIdentityFlag(cmd)
 	for _, ofFile := range []string{"export", "sha256", "checksum", "bytes"} {
 		cmd.MarkFlagsMutuallyExclusive("public-key", ofFile)
 		cmd.MarkFlagsMutuallyExclusive("shard", ofFile)
@@ -100,6 +103,9 @@ A folder that sync or backup wrote needs no flag, and no cluster.`,
 }
 
 func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
+	if bucket.IsURL(args[0]) || cmd.Flags().Changed("identity") {
+		return v.runOnBackup(cmd, args[0])
+	}
 	if dir, synced := folder.Find(args[0]); synced {
 		return v.runOnSynced(cmd, args[0], dir)
 	}

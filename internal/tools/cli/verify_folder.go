@@ -28,6 +28,7 @@ type folderVerdict struct {
 	Partial   bool              `json:"partial,omitempty"` // a backup that lacks the tables that were down
 	Shard     client.Shard      `json:"shard,omitzero"`
 	Tables    []client.Manifest `json:"tables,omitempty"`
+	Spans     []backup.Span     `json:"spans,omitempty"` // of a continuous backup
 }
 
 func (v *verifyCommand) runOnFolder(cmd *cobra.Command, dir string) error {

@@ -1,0 +1,169 @@
+package backups
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/backup"
+)
+
+func inAFolder(t *testing.T) *rig {
+	t.Parallel()
+	return newVault(t, nil).newRig(t, 1, 0)
+}
+
+func (c *running) stop() {
+	c.t.Helper()
+	must.Do(c.cmd.Process.Signal(syscall.SIGTERM))
+	c.ends(0, "")
+}
+
+func TestAMistakenDeletionIsUndoneUnderAnotherName(t *testing.T) {
+	r := inAFolder(t)
+	r.fill("entries", 100, 1)
+	r.fill("other", 1, 1)
+	b := r.continuously("b")
+	b.covers()
+	r.fill("entries", 150, 2)
+	want, before := r.text("entries"), b.covers()
+	must.Do(r.admin.DeleteTable(t.Context(), "entries"))
+	b.covers()
+	r.reading("restore", "b", "--tables=entries").ends(1, `no table "entries"`)
+	restored := r.restore("b", at(before.SnapshotTime), "--tables=entries", "--as=entries_old")
+	must.Equal(t, "the instant and its tables", fmt.Sprint(restored.SnapshotTS, restored.Tables, restored.Rows), fmt.Sprint(before.SnapshotTS, []string{"entries_old"}, 150))
+	r.wantText("entries_old", want)
+	must.Equal(t, "the snapshots that are listed", len(must.Get(r.admin.Snapshots(t.Context()))), 0)
+	b.stop()
+}
+
+func (r *rig) age() string {
+	req := must.Get(http.NewRequestWithContext(r.t.Context(), http.MethodGet, r.cluster.URLs()[0]+"/metrics", nil))
+	req.Header.Set("Authorization", "Bearer "+r.cluster.AdminKey())
+	resp, err := http.DefaultClient.Do(req)
+	must.Do(err)
+	defer resp.Body.Close()
+	return regexp.MustCompile(`(?m)^tidemark_cluster_backup_age_seconds.*`).FindString(string(must.Get(io.ReadAll(resp.Body))))
+}
+
+func TestAGapIsNeverHidden(t *testing.T) {
+	r := inAFolder(t)
+	r.fill("t", 100, 1)
+	first := r.continuously("b", "--lease=4s")
+	first.covers()
+	first.stop()
+	await(t, "the lease to run out", func() bool { return must.Get(r.admin.Status(t.Context())).Snapshots == 0 })
+	var age float64
+	must.Get(fmt.Sscan(strings.Fields(r.age())[1], &age))
+	must.Equal(t, "the age is that of the lease", age > 3, true)
+	r.fill("t", 10, 2)
+	second := r.continuously("b")
+	second.covers()
+	second.stop()
+	must.Equal(t, "the tables that were copied", second.rounds()[0].Copied, []string{"t"})
+	third := r.continuously("b")
+	third.covers()
+	third.stop()
+	must.Equal(t, "the tables that were copied within the lease", third.rounds()[0].Copied, []string{})
+
+	spans, resumed := r.spans("b"), second.rounds()[0].SnapshotTime
+	for _, s := range spans {
+		if s.From.Before(resumed) && !s.To.Before(resumed) {
+			t.Errorf("the span %v hides the gap before %v", s, resumed)
+		}
+	}
+	r.reading("restore", "b", at(spans[0].From.Add(-time.Microsecond))).ends(1, "before the backup's first instant")
+	r.reading("restore", "b", at(resumed.Add(-time.Microsecond))).ends(1, "is in a gap")
+	r.reading("restore", "b", at(spans[len(spans)-1].To.Add(time.Second+time.Microsecond))).ends(1, "after the backup's last instant")
+	r.restore("b", at(spans[len(spans)-1].To.Add(time.Second)), "--tables=t", "--as=u")
+	r.wantText("u", r.text("t"))
+
+	r.start("backup", r.location("b"), "--continuous").ends(1, "is encrypted to")
+	r.start("backup", r.location("b")).ends(1, "or a continuous one")
+	r.newRig(t, 1, 0).continuously("b").ends(1, "of another cluster")
+	r.start("backups", "delete", must.Get(r.admin.Backups(t.Context())).Backups[0].ID).ends(0, "deleted")
+	await(t, "the metric to go", func() bool { return r.age() == "" })
+}
+
+func TestPruningLeavesEveryInstantThatIsKept(t *testing.T) {
+	const keep = 6 * time.Second
+	r := inAFolder(t)
+	r.fill("still", 100, 1)
+	want := map[client.Timestamp]string{}
+	var rounds []backup.Round
+	for n := range 4 {
+		b := r.continuously("b", "--keep="+keep.String())
+		for i := range 2 {
+			r.fill("t", 50-n, 2*n+i)
+			text := r.text("t")
+			want[b.covers().SnapshotTS] = text
+		}
+		r.spans("b") // while it prunes
+		b.kill()
+		rounds = append(rounds, b.rounds()...)
+	}
+	spans, files := r.spans("b"), r.files(t, "b")
+	if horizon := spans[len(spans)-1].To.Add(-keep); spans[0].From.After(horizon) || files["journal/000000000002.json"] != nil {
+		t.Fatalf("the spans %v should begin just before %v", spans, horizon)
+	}
+	for i, round := range rounds {
+		name := fmt.Sprint("t", i)
+		if round.SnapshotTime.Before(spans[0].From) {
+			r.reading("restore", "b", at(round.SnapshotTime)).ends(1, "before the backup's first instant")
+			continue
+		}
+		r.restore("b", at(round.SnapshotTime), "--tables=still", "--as=still_"+name)
+		r.wantText("still_"+name, r.text("still"))
+		if text, known := want[round.SnapshotTS]; known {
+			r.restore("b", at(round.SnapshotTime), "--tables=t", "--as="+name)
+			r.wantText(name, text)
+		}
+	}
+}
+
+func TestASpoiledFileGivesAnErrorOrTheRightRows(t *testing.T) {
+	r := inAFolder(t)
+	r.fill("t", 100, 1)
+	b := r.continuously("b")
+	b.covers()
+	r.fill("t", 20, 2)
+	b.covers()
+	b.stop()
+	want, last := r.text("t"), r.restore("b", "--tables=t", "--as=u").SnapshotTS
+	r.spoilEach(t, "b", func() {
+		restore := r.reading("restore", "b", "--tables=t", "--as=u", "--replace")
+		await(t, "the restore", restore.hasEnded)
+		if restore.cmd.ProcessState.Success() {
+			must.Equal(t, "the instant", decode[backup.Restored](restore.stdout.Bytes()).SnapshotTS, last)
+		} else {
+			restore.ends(1, "no table was restored")
+		}
+		r.wantText("u", want)
+		r.reading("verify", "b").ends(1, "is not a whole backup")
+	})
+}
+
+func TestAClusterWithoutTablesAndATableWithAColumnOfChangesAreCovered(t *testing.T) {
+	r := inAFolder(t)
+	b := r.continuously("b")
+	empty := b.covers()
+	odd := definition("odd")
+	odd.Columns = append([]client.Column{{Name: "_op", Type: "string"}}, odd.Columns[0])
+	must.Do(r.admin.CreateTable(t.Context(), odd))
+	for _, id := range []string{"a", "b"} {
+		must.Get(r.admin.Commit(t.Context(), client.Put("odd", fmt.Appendf(nil, `{"_op":"delete","id":%q}`, id))))
+		b.covers()
+	}
+	b.stop()
+	fresh := r.newRig(t, 1, 0)
+	must.Equal(t, "the tables at first", fresh.restore("b", at(empty.SnapshotTime)).Tables, []string{})
+	fresh.restore("b")
+	fresh.wantText("odd", r.text("odd"))
+}

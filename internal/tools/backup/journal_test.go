@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func second(n int) time.Time { return time.Unix(int64(n), 0).UTC() }
+
+// journalOf writes an entry for each of some times, which are due ten seconds apart. Zero stands for a takeover.
+func journalOf(t *testing.T, seconds ...int) journal {
+	j := journal{diskAt(t.TempDir()), "b"}
+	must.Do(j.Prepare(t.Context(), draftsFolder))
+	w := writer{journal: j, last: entry{Backup: j.id}}
+	for _, n := range seconds {
+		e := w.last.takeover("w")
+		if n != 0 {
+			e = w.last.successor("w")
+			e.moment = moment{second(n), 10 * time.Second}
+			e.Settings = settingsFile{e.mark(), must.Get(writeFileOf(t.Context(), j.store, filesOf(e.Number)+"settings", nil))}
+			e.retain(retention{})
+		}
+		must.Do(w.append(t.Context(), e))
+	}
+	return j
+}
+
+func (j journal) wantFound(t *testing.T, answers map[int]string) {
+	t.Helper()
+	for n, want := range answers {
+		at := second(n)
+		if n == 0 {
+			at = time.Time{}
+		}
+		e, err := j.find(t.Context(), at, func(string) {})
+		got := fmt.Sprint(err)
+		if err == nil {
+			got = fmt.Sprint("at ", e.Time.Unix())
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("at %d it gives %q, and should give %q", n, got, want)
+		}
+	}
+}
+
+func TestARestoreTakesOnlyAnInstantThatCoversItsTime(t *testing.T) {
+	j := journalOf(t, 0, 100, 110, 125, 0, 141, 151, 0)
+	j.wantFound(t, map[int]string{
+		0: "at 151", 99: "before the backup's first", 100: "at 100", 109: "at 100", 124: "at 110", 135: "at 125", 136: "in a gap", 141: "at 141", 161: "at 151", 162: "after the backup's last",
+	})
+	must.Equal(t, "the spans", fmt.Sprint(must.Get(j.verify(t.Context(), nil)).Spans), fmt.Sprint([]Span{{second(100), second(125), 3}, {second(141), second(151), 2}}))
+	journalOf(t, 0, 0).wantFound(t, map[int]string{0: "no instant yet", 5: "no instant yet"})
+}
+
+func TestALostEntryIsNeverPassedOver(t *testing.T) {
+	j := journalOf(t, 0, 100, 110, 120, 130, 140)
+	must.Do(j.Remove(t.Context(), entryName(3), entryName(6)))
+	j.wantFound(t, map[int]string{0: "6.json is missing", 131: "6.json is missing", 130: "at 130", 125: "at 120", 115: "3.json is missing", 101: "3.json is missing", 100: "at 100"})
+}
+
+func TestASearchGoesBackThroughManyEntries(t *testing.T) {
+	seconds := []int{0}
+	for i := range entriesAtOnce + 5 {
+		seconds = append(seconds, 100+10*i)
+	}
+	journalOf(t, seconds...).wantFound(t, map[int]string{99: "before the backup's first", 105: "at 100", 145: "at 140", 155: "at 150", 165: "at 160"})
+}
+
+func TestAClockThatLeapsAheadPrunesNothing(t *testing.T) {
+	j := journalOf(t, 0, 100, 110, 120, 130, 9000)
+	head := must.Get(j.head(t.Context()))
+	p := pruner{journal: j, keep: 25 * time.Second}
+	must.Do(p.propose(t.Context(), head, second(140)))
+	must.Equal(t, "what is kept if the cluster's clock has leapt", p.kept(), retention{3, 3})
+	p = pruner{journal: j, keep: 25 * time.Second}
+	must.Do(p.propose(t.Context(), must.Get(j.read(t.Context(), 5)), second(9000)))
+	must.Equal(t, "what is kept if this machine's has", p.kept(), retention{})
+}
+
+func FuzzEntry(f *testing.F) {
+	f.Add([]byte(`{"backup":"b","number":1,"oldest":1,"needed":1,"settings":{"entry":1,"file":"x"},"tables":[{"name":"t","base":{"entry":1},"copy":{"parts":[{}]}}]}`))
+	f.Add([]byte(`{"backup":"b","number":1,"tables":[{"name":"t"}]}`))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		j := journalOf(t, 0)
+		if !json.Valid(content) {
+			return
+		}
+		must.Do(writeJSON(t.Context(), j.store, entryName(1), continuousFormat, json.RawMessage(content)))
+		if e, err := j.find(t.Context(), time.Time{}, func(string) {}); err == nil {
+			_, _ = j.manifestAt(t.Context(), e, func(string) bool { return true })
+		}
+		if _, err := j.verify(t.Context(), nil); err == nil {
+			t.Error("an entry passes without its files")
+		}
+	})
+}

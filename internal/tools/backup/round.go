@@ -1,0 +1,252 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/system/bucket"
+	"github.com/quarrytide/tidemark/internal/system/wait"
+)
+
+// partTries keeps a bucket's hiccup from costing a copy of hours.
+const partTries = 3
+
+// takeRound stores the next instant, and adds its entry.
+func (w *writer) takeRound(ctx context.Context) error {
+	began := time.Now()
+	instant, err := w.Client.BeginRound(ctx, w.id, client.RoundRequest{Round: w.round, LeaseSeconds: w.LeaseSeconds})
+	if err != nil {
+		return err
+	}
+	e := w.last.successor(w.name)
+	e.Round, e.Snapshot, e.SnapshotTS, e.moment = w.round, instant.Snapshot, instant.SnapshotTS, moment{instant.SnapshotTime, w.Every}
+	folder := fmt.Sprintf("%s%s-%d/", filesOf(e.Number), w.name, e.Round)
+	settings, err := w.storeInstant(ctx, &e, instant, folder)
+	if err != nil {
+		_ = w.Remove(ctx, folder) // otherwise pruning does
+		return err
+	}
+	report := reportOf(&e)
+	due := w.planCopies(&e)
+	e.retain(w.pruner.kept())
+	if err := w.append(ctx, e); errors.Is(err, fs.ErrExist) {
+		return w.errTakenOver()
+	} else if err != nil {
+		return err
+	}
+	w.settings, report.Seconds = settings, time.Since(began).Seconds()
+	w.beginCopies(ctx, instant, due)
+	w.pruner.note(w.last)
+	w.Covered(report)
+	return nil
+}
+
+func reportOf(e *entry) Round {
+	r := Round{SnapshotTS: e.SnapshotTS, SnapshotTime: e.Time, Copied: []string{}}
+	for _, l := range e.Tables {
+		rows, _, fileBytes := sumOf(l.Changes)
+		if l.Copy != nil && l.Rows > 0 {
+			_, _, fileBytes = sumOf(l.Copy.Parts)
+			r.Copied = append(r.Copied, l.Name)
+		}
+		r.ChangedRows, r.FileBytes = r.ChangedRows+rows, r.FileBytes+fileBytes
+	}
+	return r
+}
+
+// storeInstant writes an entry's files, and returns its settings as they are stored.
+func (w *writer) storeInstant(ctx context.Context, e *entry, instant client.Backup, folder string) ([]byte, error) {
+	settings, _, err := wrap(continuousFormat, instant.Settings)
+	if err != nil {
+		return nil, err
+	}
+	e.Settings, e.Tables = w.last.Settings, make([]link, len(instant.Tables))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partsAtOnce)
+	if !bytes.Equal(settings, w.settings) || e.isStale(e.Settings.mark, w.Keep) {
+		group.Go(func() error {
+			sealed, err := w.EncryptTo.seal(settings)
+			if err != nil {
+				return err
+			}
+			e.Settings.mark = e.mark()
+			e.Settings.File, err = writeFileOf(ctx, w.store, folder+"settings.json"+w.EncryptTo.suffix(), sealed)
+			return err
+		})
+	}
+	room := semaphore.NewWeighted(bytesAtOnce)
+	for i, table := range instant.Tables {
+		group.Go(func() (err error) {
+			e.Tables[i], err = w.storeTable(ctx, saving{w.Job, w.store, instant, table, folder, room}, e.mark())
+			return err
+		})
+	}
+	return settings, group.Wait()
+}
+
+// storeTable stores a table's changes since the last entry if the cluster can tell them, and otherwise all of it.
+func (w *writer) storeTable(ctx context.Context, s saving, at mark) (link, error) {
+	l := link{Name: s.table.Definition.Name, SnapshotTS: s.timestamp(), totals: totals{Rows: s.table.Rows, Bytes: s.table.Bytes}}
+	checksum, err := client.ParseChecksum(s.table.Checksum)
+	l.Checksum, l.Estimated = checksum, err != nil
+	if before := w.last.link(l.Name); before != nil && s.table.Rows > 0 {
+		changes, err := s.changes(ctx, w.last.Snapshot, before.SnapshotTS)
+		if _, unknown := errors.AsType[unknownChanges](err); !unknown {
+			l.follow(before, changes)
+			return l, err
+		}
+		w.Notify(fmt.Sprintf("copying table %q whole: %v", l.Name, err))
+	}
+	whole, err := s.whole(ctx)
+	l.beginWith(whole, at)
+	return l, err
+}
+
+// saving stores one table of an instant.
+type saving struct {
+	Job
+	store   store
+	instant client.Backup
+	table   client.BackupTable
+	folder  string
+	room    *semaphore.Weighted
+}
+
+// unknownChanges says why the cluster cannot tell what has changed since an earlier instant.
+type unknownChanges struct{ why string }
+
+func (e unknownChanges) Error() string { return e.why }
+
+func (s saving) timestamp() client.Timestamp { return s.instant.SnapshotTS }
+
+func (s saving) changes(ctx context.Context, since string, sinceTS client.Timestamp) ([]Part, error) {
+	export, err := s.start(ctx, since)
+	switch client.CodeOf(err) {
+	case client.SnapshotNotFound, client.SnapshotExpired:
+		return nil, unknownChanges{"the cluster no longer holds its last instant"}
+	case client.BadRequest:
+		return nil, unknownChanges{"it has been replaced or altered, or has a column _op"}
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer s.endExport(ctx, export)
+	if export.SinceTS != sinceTS {
+		return nil, unknownChanges{"the cluster holds another instant in place of its last"}
+	}
+	return s.fetch(ctx, export)
+}
+
+func (s saving) whole(ctx context.Context) (Table, error) {
+	t := Table{Definition: s.table.Definition, Parts: []Part{{}}}
+	if s.table.Rows == 0 {
+		return t, nil
+	}
+	export, err := s.start(ctx, "")
+	if err != nil {
+		return t, fmt.Errorf("table %q: %v", t.Definition.Name, err) //nolint:errorlint // a table that has been deleted and made again gives a bad request, which must not end the run
+	}
+	defer s.endExport(ctx, export)
+	t.Parts, err = s.fetch(ctx, export)
+	return t, err
+}
+
+func (s saving) start(ctx context.Context, since string) (client.Export, error) {
+	return s.Client.StartExport(ctx, client.NewIdempotencyKey(), client.ExportRequest{Table: s.table.Definition.Name, Snapshot: s.instant.Snapshot, Since: since, LeaseSeconds: s.LeaseSeconds})
+}
+
+func (s saving) fetch(ctx context.Context, export client.Export) ([]Part, error) {
+	export, err := s.Client.AwaitExport(ctx, export, nil)
+	if err != nil {
+		return nil, fmt.Errorf("table %q: %w", s.table.Definition.Name, err)
+	} else if export.SnapshotTS != s.timestamp() {
+		return nil, fmt.Errorf("the cluster has lost the instant of snapshot %q", s.instant.Snapshot)
+	}
+	table := layout{BackupTable: client.BackupTable{Definition: s.table.Definition, Rows: export.Rows, Bytes: export.Bytes}, parts: partsFor(export.Bytes)}
+	d, receipts := download{s.Job, s.store, table, export, func(int64) {}}, make([]receipt, table.parts)
+	err = table.eachPart(ctx, client.Shard{}, s.room, func(ctx context.Context, number int) (err error) {
+		for try := 1; ; try++ { // each under a name of its own, since a write that has failed may still take effect
+			receipts[number], err = d.part(ctx, fmt.Sprintf("%s%s-%d.%d", s.folder, table.Definition.Name, number, try), number)
+			if try == partTries || !errors.Is(err, bucket.ErrUnavailable) || table.parts == 1 {
+				return err
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return table.join(receipts)
+}
+
+// copying is the making of fresh copies at one entry's instant. It may take hours, while the rounds go on.
+type copying struct {
+	of     entry
+	done   chan struct{}
+	tables []Table // those that were copied, once it is done
+}
+
+func copiesOf(number uint64) string { return filesOf(number) + "copies/" }
+
+// planCopies gives an entry the copies that are done, and returns the tables to copy at its own instant.
+func (w *writer) planCopies(e *entry) []string {
+	if w.copying != nil {
+		select {
+		case <-w.copying.done:
+		default:
+			return nil
+		}
+		for _, whole := range w.copying.tables {
+			e.adopt(whole, &w.copying.of)
+		}
+	}
+	due := e.dueForCopies(w.Keep)
+	e.Copying = 0
+	if due != nil {
+		e.Copying = e.Number
+	}
+	return due
+}
+
+// beginCopies follows the writing of an entry.
+func (w *writer) beginCopies(ctx context.Context, instant client.Backup, due []string) {
+	if w.last.Copying == 0 {
+		w.copying = nil
+	}
+	if due == nil {
+		return
+	}
+	c := &copying{of: w.last, done: make(chan struct{})}
+	w.copying = c
+	w.beside.Go(func() {
+		defer close(c.done)
+		room, copies := semaphore.NewWeighted(bytesAtOnce), make([]Table, len(due))
+		var group errgroup.Group
+		for i, name := range due {
+			table := instant.Tables[slices.IndexFunc(instant.Tables, func(t client.BackupTable) bool { return t.Definition.Name == name })]
+			group.Go(func() error {
+				s := saving{w.Job, w.store, instant, table, copiesOf(c.of.Number) + name + "/", room}
+				whole, err := s.whole(ctx)
+				if err != nil {
+					_ = w.Remove(ctx, s.folder) // otherwise pruning does
+					return err
+				}
+				copies[i] = whole
+				return nil
+			})
+		}
+		if err := group.Wait(); err != nil && ctx.Err() == nil {
+			w.Notify(fmt.Sprintf("a fresh copy has failed, and will be tried again: %v", err))
+			_ = wait.For(ctx, min(longestPause, w.Keep/copiesPerKeep)) // so that it does not take all of the cluster's time
+		}
+		c.tables = slices.DeleteFunc(copies, func(t Table) bool { return t.Parts == nil })
+	})
+}

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrytide/tidemark/internal/tools/backup"
+	"github.com/quarrytide/tidemark/internal/tools/cli/display"
+)
+
+const day = 24 * time.Hour
+
+// longDuration is a flag's duration that may begin with a number of days, as 35d and 1d12h do.
+type longDuration time.Duration
+
+func (*longDuration) Type() string { return "duration" }
+
+func (d *longDuration) String() string {
+	if time.Duration(*d)%day == 0 {
+		return fmt.Sprintf("%dd", time.Duration(*d)/day)
+	}
+	return time.Duration(*d).String()
+}
+
+func (d *longDuration) Set(text string) error {
+	days, rest, hasDays := strings.Cut(text, "d")
+	if !hasDays {
+		days, rest = "0", text
+	} else if rest == "" {
+		rest = "0"
+	}
+	count, notDays := strconv.ParseUint(days, 10, 16)
+	length, err := time.ParseDuration(rest)
+	if notDays != nil || err != nil || length < 0 || length > math.MaxInt64-time.Duration(count)*day {
+		return errors.New("give a duration such as 90s, 12h or 35d")
+	}
+	*d = longDuration(time.Duration(count)*day + length)
+	return nil
+}
+
+// continuousFlags are those of a backup that runs until it is stopped.
+type continuousFlags struct {
+	on          bool
+	every, keep longDuration
+}
+
+func addContinuousFlags(cmd *cobra.Command) *continuousFlags {
+	f := &continuousFlags{every: longDuration(backup.DefaultInterval), keep: longDuration(backup.DefaultKeep)}
+	cmd.Flags().BoolVar(&f.on, "continuous", false, "run until stopped, and add the changes at each interval")
+	cmd.Flags().Var(&f.every, "every", "with --continuous, the interval between instants")
+	cmd.Flags().Var(&f.keep, "keep", "with --continuous, for how long an instant can be restored")
+	return f
+}
+
+func (f *continuousFlags) check(cmd *cobra.Command) error {
+	switch changed := cmd.Flags().Changed; {
+	case !f.on && (changed("every") || changed("keep")):
+		return usageErrorf("--every and --keep need --continuous")
+	case f.on && (changed("shard") || changed("name")):
+		return usageErrorf("a continuous backup has one writer and no name: leave out --shard and --name")
+	case time.Duration(f.every) < time.Second || time.Duration(f.every) > 365*day:
+		return usageErrorf("--every must be from 1s to 365d")
+	case f.keep < f.every:
+		return usageErrorf("--keep must be at least --every, which is %v", &f.every)
+	}
+	return nil
+}
+
+// run prints a line for each instant.
+func (f *continuousFlags) run(cmd *cobra.Command, job backup.Job, asJSON bool) error {
+	covered := func(r backup.Round) {
+		if asJSON {
+			_ = json.NewEncoder(cmd.OutOrStdout()).Encode(r) // the backup matters more than its report
+			return
+		}
+		what := display.Count(r.ChangedRows) + " changed rows"
+		if len(r.Copied) > 0 {
+			what += fmt.Sprintf(" and whole copies of %.200s", strings.Join(r.Copied, ", "))
+		}
+		job.Notify(fmt.Sprintf("covered %s: %s, %s in %.1f s", backup.FormatTime(r.SnapshotTime), what, display.Size(r.FileBytes), r.Seconds))
+	}
+	return backup.Continue(cmd.Context(), job, backup.Pace{Every: time.Duration(f.every), Keep: time.Duration(f.keep), Covered: covered})
+}
+
+func describeSpans(spans []backup.Span) (text string) {
+	for i, s := range spans {
+		if i > 0 {
+			text += fmt.Sprintf("gap of %v\n", s.From.Sub(spans[i-1].To).Round(time.Millisecond))
+		}
+		text += fmt.Sprintf("covers %s to %s, instants: %s\n", backup.FormatTime(s.From), backup.FormatTime(s.To), display.Count(int64(s.Instants)))
+	}
+	return text
+}
