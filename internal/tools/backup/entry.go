@@ -31,8 +31,9 @@ type entry struct {
 	Snapshot   string           `json:"snapshot,omitempty"`
 	SnapshotTS client.Timestamp `json:"snapshot_ts,string,omitempty"`
 	moment
-	Settings settingsFile `json:"settings,omitzero"`
-	Tables   []link       `json:"tables,omitempty"`
+	Settings       settingsFile `json:"settings,omitzero"`
+	Tables         []link       `json:"tables,omitempty"`
+	MissingSources []string     `json:"missing_sources,omitempty"` // as in [Manifest]
 
 	// Copying is the entry at whose instant some tables are being copied beside the rounds, or zero.
 	Copying uint64 `json:"copying,omitempty"`
@@ -61,8 +62,9 @@ type settingsFile struct {
 
 // link is a table at an entry's instant: the copy of the instant Base, with the changes of each later entry up to this one.
 type link struct {
-	Name       string           `json:"name"`
-	SnapshotTS client.Timestamp `json:"snapshot_ts,string"`
+	Name       string                 `json:"name"`
+	SnapshotTS client.Timestamp       `json:"snapshot_ts,string"`
+	Source     *client.SourcePosition `json:"source,omitempty"`
 	totals
 	Base      mark  `json:"base"`
 	BaseBytes int64 `json:"base_bytes"`
@@ -118,6 +120,7 @@ func (e *entry) takeover(writer string) entry {
 	next := e.successor(writer)
 	next.Takeover, next.Copying = true, 0
 	next.Round, next.Snapshot, next.SnapshotTS, next.moment, next.Settings = e.Round, e.Snapshot, e.SnapshotTS, e.moment, e.Settings
+	next.MissingSources = e.MissingSources
 	for _, l := range e.Tables {
 		l.Copy, l.Changes = nil, nil
 		next.Tables = append(next.Tables, l)
@@ -188,6 +191,6 @@ func tableAt(entries []entry, name string) (t Table, found bool) {
 			changes = append(changes, l.Changes)
 		}
 	}
-	t.changes, t.totals = changes, &last.totals
+	t.Source, t.changes, t.totals = last.Source, changes, &last.totals
 	return t, found
 }

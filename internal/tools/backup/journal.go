@@ -170,7 +170,7 @@ func (j journal) checkOrder(before, e *entry) error {
 
 // manifestAt describes an entry's instant. The tables that are not wanted have only their names.
 func (j journal) manifestAt(ctx context.Context, e entry, wanted func(table string) bool) (Manifest, error) {
-	m := Manifest{Snapshot: e.Snapshot, SnapshotTS: e.SnapshotTS, SnapshotTime: e.Time, sha256: e.sha256}
+	m := Manifest{Snapshot: e.Snapshot, SnapshotTS: e.SnapshotTS, SnapshotTime: e.Time, MissingSources: e.MissingSources, sha256: e.sha256}
 	first := e.Number
 	for _, l := range e.Tables {
 		if wanted(l.Name) {

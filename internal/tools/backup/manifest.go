@@ -31,6 +31,8 @@ type Manifest struct {
 	Schedules    []client.ScheduleRequest `json:"schedules,omitempty"`
 	Drops        []client.Drop            `json:"drops,omitzero"`
 	Tables       []Table                  `json:"tables,omitempty"`
+	// MissingSources had no whole state at the instant, so their tables are left out.
+	MissingSources []string `json:"missing_sources,omitempty"`
 	// Continuous is set in format 3, which has nothing else but the recipients.
 	Continuous *Origin `json:"continuous,omitempty"`
 
@@ -41,6 +43,8 @@ type Manifest struct {
 type Table struct {
 	Definition client.Table `json:"definition"`
 	Parts      []Part       `json:"parts"`
+	// Source is the position of a followed table. It comes back as an ordinary one.
+	Source *client.SourcePosition `json:"source,omitempty"`
 
 	// A restore from a continuous backup applies changes to those parts, a round at a time, and must then have the totals.
 	changes [][]Part
@@ -132,21 +136,26 @@ type Summary struct {
 	// Finished is false if one shard is done, and others are not.
 	Finished bool `json:"finished"`
 	// Partial says that it lacks the tables that were down.
-	Partial      bool             `json:"partial,omitempty"`
-	SnapshotTS   client.Timestamp `json:"snapshot_ts,string"`
-	SnapshotTime time.Time        `json:"snapshot_time,omitzero"`
-	Tables       []string         `json:"tables"`
-	Rows         int64            `json:"rows"`
-	Bytes        int64            `json:"bytes"` // of NDJSON
-	FileBytes    int64            `json:"file_bytes"`
+	Partial        bool                    `json:"partial,omitempty"`
+	SnapshotTS     client.Timestamp        `json:"snapshot_ts,string"`
+	SnapshotTime   time.Time               `json:"snapshot_time,omitzero"`
+	Tables         []string                `json:"tables"`
+	Rows           int64                   `json:"rows"`
+	Bytes          int64                   `json:"bytes"` // of NDJSON
+	FileBytes      int64                   `json:"file_bytes"`
+	Sources        []client.SourcePosition `json:"sources,omitempty"`
+	MissingSources []string                `json:"missing_sources,omitempty"`
 	// Spans are the times that a continuous backup covers. Only [Verify] gives them.
 	Spans []Span `json:"spans,omitempty"`
 }
 
 func (m Manifest) summary(finished bool) Summary {
-	s := Summary{Finished: finished, Partial: isPartial(m.Snapshot), SnapshotTS: m.SnapshotTS, SnapshotTime: m.SnapshotTime, Tables: []string{}}
+	s := Summary{Finished: finished, Partial: isPartial(m.Snapshot), SnapshotTS: m.SnapshotTS, SnapshotTime: m.SnapshotTime, Tables: []string{}, MissingSources: m.MissingSources}
 	for _, t := range m.Tables {
 		s.Tables = append(s.Tables, t.Definition.Name)
+		if t.Source != nil && !slices.ContainsFunc(s.Sources, func(p client.SourcePosition) bool { return p.Name == t.Source.Name }) {
+			s.Sources = append(s.Sources, *t.Source)
+		}
 		rows, bytes, fileBytes := sumOf(t.Parts)
 		if t.totals != nil {
 			rows, bytes = t.totals.Rows, t.totals.Bytes

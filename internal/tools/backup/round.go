@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,10 @@ func (w *writer) takeRound(ctx context.Context) error {
 	}
 	e := w.last.successor(w.name)
 	e.Round, e.Snapshot, e.SnapshotTS, e.moment = w.round, instant.Snapshot, instant.SnapshotTS, moment{instant.SnapshotTime, w.Every}
+	e.MissingSources = instant.MissingSources
+	if !slices.Equal(e.MissingSources, w.last.MissingSources) || w.last.Takeover {
+		w.noteMissing(e.MissingSources)
+	}
 	folder := fmt.Sprintf("%s%s-%d/", filesOf(e.Number), w.name, e.Round)
 	settings, err := w.storeInstant(ctx, &e, instant, folder)
 	if err != nil {
@@ -48,6 +53,12 @@ func (w *writer) takeRound(ctx context.Context) error {
 	w.pruner.note(w.last)
 	w.Covered(report)
 	return nil
+}
+
+func (w *writer) noteMissing(sources []string) {
+	for _, name := range sources {
+		w.Notify(fmt.Sprintf("the tables of source %q are left out until it has a whole state", name))
+	}
 }
 
 func reportOf(e *entry) Round {
@@ -95,7 +106,7 @@ func (w *writer) storeInstant(ctx context.Context, e *entry, instant client.Back
 
 // storeTable stores a table's changes since the last entry if the cluster can tell them, and otherwise all of it.
 func (w *writer) storeTable(ctx context.Context, s saving, at mark) (link, error) {
-	l := link{Name: s.table.Definition.Name, SnapshotTS: s.timestamp(), totals: totals{Rows: s.table.Rows, Bytes: s.table.Bytes}}
+	l := link{Name: s.table.Definition.Name, SnapshotTS: s.timestamp(), Source: s.table.Source, totals: totals{Rows: s.table.Rows, Bytes: s.table.Bytes}}
 	checksum, err := client.ParseChecksum(s.table.Checksum)
 	l.Checksum, l.Estimated = checksum, err != nil
 	if before := w.last.link(l.Name); before != nil && s.table.Rows > 0 {
@@ -126,7 +137,8 @@ type unknownChanges struct{ why string }
 
 func (e unknownChanges) Error() string { return e.why }
 
-func (s saving) timestamp() client.Timestamp { return s.instant.SnapshotTS }
+// timestamp is earlier than the instant if the table is of a source that was amid a transaction then.
+func (s saving) timestamp() client.Timestamp { return cmp.Or(s.table.SnapshotTS, s.instant.SnapshotTS) }
 
 func (s saving) changes(ctx context.Context, since string, sinceTS client.Timestamp) ([]Part, error) {
 	export, err := s.start(ctx, since)

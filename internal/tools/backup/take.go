@@ -176,7 +176,7 @@ func checkFree(ctx context.Context, s store, names ...string) error {
 }
 
 func (t *taking) manifestOf(tables []Table) Manifest {
-	return Manifest{Snapshot: t.plan.Snapshot, SnapshotTS: t.plan.SnapshotTS, SnapshotTime: t.plan.SnapshotTime, Recipients: t.plan.Recipients,
+	return Manifest{Snapshot: t.plan.Snapshot, SnapshotTS: t.plan.SnapshotTS, SnapshotTime: t.plan.SnapshotTime, Recipients: t.plan.Recipients, MissingSources: t.plan.MissingSources,
 		Schedules: t.plan.Settings.Schedules, Drops: t.plan.Settings.Drops, Tables: tables}
 }
 
@@ -207,7 +207,7 @@ func (t *taking) seal(ctx context.Context) (*Manifest, error) {
 		if err != nil {
 			return nil, err
 		}
-		tables = append(tables, Table{Definition: table.Definition, Parts: parts})
+		tables = append(tables, Table{Definition: table.Definition, Parts: parts, Source: table.Source})
 	}
 	m := t.manifestOf(tables)
 	return &m, t.publish(ctx, &m)

@@ -58,6 +58,17 @@ func (f *backupFlags) report(cmd *cobra.Command, done string, s backup.Summary, 
 }
 
 func describeBackup(s backup.Summary) string {
+	text := describeTables(s)
+	for _, source := range s.Sources {
+		text += fmt.Sprintf("\nsource %s is at %s, as of %s", source.Name, source.LSN, backup.FormatTime(source.Time))
+	}
+	for _, name := range s.MissingSources {
+		text += fmt.Sprintf("\nit lacks the tables of source %s, which had no whole state", name)
+	}
+	return text
+}
+
+func describeTables(s backup.Summary) string {
 	if len(s.Tables) == 0 {
 		return "a cluster without tables"
 	}
@@ -160,7 +171,8 @@ func (v *verifyCommand) runOnBackup(cmd *cobra.Command, location string) error {
 		err, summary.Spans = fmt.Errorf("%s is not a whole backup, or cannot be checked: %w", location, err), nil
 	}
 	if v.json {
-		return errors.Join(err, printJSON(cmd.OutOrStdout(), folderVerdict{Folder: location, OK: err == nil, CheckedBy: bySHA256, Partial: summary.Partial, Spans: summary.Spans}))
+		return errors.Join(err, printJSON(cmd.OutOrStdout(), folderVerdict{Folder: location, OK: err == nil, CheckedBy: bySHA256, Partial: summary.Partial, Spans: summary.Spans,
+			Sources: summary.Sources, MissingSources: summary.MissingSources}))
 	} else if err == nil {
 		_, err = fmt.Fprint(cmd.OutOrStdout(), "a whole backup of ", describeBackup(summary), "\n", describeSpans(summary.Spans))
 	}

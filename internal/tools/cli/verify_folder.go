@@ -29,6 +29,9 @@ type folderVerdict struct {
 	Shard     client.Shard      `json:"shard,omitzero"`
 	Tables    []client.Manifest `json:"tables,omitempty"`
 	Spans     []backup.Span     `json:"spans,omitempty"` // of a continuous backup
+
+	Sources        []client.SourcePosition `json:"sources,omitempty"`
+	MissingSources []string                `json:"missing_sources,omitempty"`
 }
 
 func (v *verifyCommand) runOnFolder(cmd *cobra.Command, dir string) error {
