@@ -77,7 +77,7 @@ func benchmarkUpkeep(b *testing.B, plan *Plan, extent base.Extent, rows []schema
 				log = s.NewLog(plan, extent)
 			}
 			row := rows[random.IntN(len(rows))]
-			log.Note(extent.Span.Start+"12345678", ranges.Version{Row: row}, 2, row)
+			log.Note(extent.Span.Start+"12345678", ranges.Former{Bytes: len(row)}, 2, row)
 			if s.IsCrowded() {
 				s.Spill(write)
 			}

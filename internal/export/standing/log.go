@@ -103,13 +103,13 @@ func (l *Log) From() base.Timestamp {
 }
 
 // Note implements [ranges.Follower].
-func (l *Log) Note(key base.Key, old ranges.Version, ts base.Timestamp, row schema.Row) {
+func (l *Log) Note(key base.Key, old ranges.Former, ts base.Timestamp, row schema.Row) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.ended {
 		return
 	}
-	weight := int64(max(len(old.Row), len(row)) + rowWeight)
+	weight := int64(max(old.Bytes, len(row)) + rowWeight)
 	if old.TS <= l.built {
 		l.changed += weight
 	} else {

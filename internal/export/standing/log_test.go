@@ -45,7 +45,7 @@ func (w *written) write(count int, to *Log) {
 		}
 		w.versions[id], w.newest = append(w.versions[id], next), max(w.newest, next.TS)
 		if to != nil {
-			to.Note(keyOf(id), old, next.TS, next.Row)
+			to.Note(keyOf(id), ranges.Former{TS: old.TS, Bytes: len(old.Row)}, next.TS, next.Row)
 		}
 	}
 }

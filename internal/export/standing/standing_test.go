@@ -182,7 +182,7 @@ func TestASurvey(t *testing.T) {
 			if i >= c.written {
 				old.TS = rows + 1
 			}
-			files[0].Log().Note(keyOf(i%rows), old, rows+2, old.Row)
+			files[0].Log().Note(keyOf(i%rows), ranges.Former{TS: old.TS, Bytes: len(old.Row)}, rows+2, old.Row)
 		}
 		by := Surveyor{Now: time.Now().Add(c.age), Patience: time.Hour, FileBytes: sorted.BatchBytes}
 		got := by.Survey(c.plan, c.segments, files, func(*Log) bool { return !c.untold })

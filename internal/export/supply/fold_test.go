@@ -54,7 +54,7 @@ func TestALogAndThenItsFileAreDiscardedUnlessTheirRowsMatchTheInstantsTotals(t *
 
 		// The log has a deletion that the instant does not.
 		f := &folder{Supplier: s, onto: s.standing.Overlapping(plan.Kind, instant.Span)[0], table: table, builder: new(sorted.Builder), scan: scan, writes: log}
-		log.Note(base.RowKey(1, table.AppendKey(nil, rowOf(1))), ranges.Version{}, 7, nil)
+		log.Note(base.RowKey(1, table.AppendKey(nil, rowOf(1))), ranges.Former{}, 7, nil)
 		f.changes, _ = log.Changes(9, new(standing.Room))
 		f.ledger, f.takeCore = must.Get(s.standing.Ledger(f.onto, new(standing.Room))), func() error { return nil }
 		folded, err := f.fold(t.Context(), storedRequest(9, instant, 0))

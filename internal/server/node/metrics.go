@@ -48,6 +48,8 @@ func (n *node) registerMetrics(m *member) {
 		gauge("observers_missing", "Ranges that this export node should hold, and does not.", m.feed.Missing)
 		gauge("observer_lag_milliseconds", "How far its furthest observer may be behind.", func() int64 { return m.feed.Lag().Milliseconds() })
 		counter("observer_seeds_total", "Snapshots that it has received.", func() uint64 { return uint64(m.feed.Seeded()) })
+		counter("observer_entries_adopted_total", "Entries whose effects a voter has sent it.", func() uint64 { return uint64(m.feed.Adopted()) })
+		counter("observer_entries_applied_total", "Entries that it has applied itself, at several times the cost.", func() uint64 { return uint64(m.feed.Applied()) })
 	}
 	gauge("unconverted_ranges", "Ranges that it leads, and has yet to convert after a change of columns.", m.keeper.Unconverted)
 	gauge("disk_free_bytes", "Room left on the node's disk.", func() int64 { return m.keeper.Load().DiskFree })

@@ -1735,6 +1735,443 @@ func (z *Decision) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Edits) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.Len)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.At)))
+	for za0001 := range z.At {
+		o = msgp.AppendInt(o, z.At[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Edits) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Len, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Len")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if cap(z.At) >= int(zb0002) {
+			z.At = (z.At)[:zb0002]
+		} else {
+			z.At = make([]int, zb0002)
+		}
+		for za0001 := range z.At {
+			z.At[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "At", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Edits) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.At) * (msgp.IntSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Effects) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o, err = z.State.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "State")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.Segments.Len)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments.At)))
+	for za0001 := range z.Segments.At {
+		o = msgp.AppendInt(o, z.Segments.At[za0001])
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.Pins.Len)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pins.At)))
+	for za0002 := range z.Pins.At {
+		o = msgp.AppendInt(o, z.Pins.At[za0002])
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.Buckets.Len)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets.At)))
+	for za0003 := range z.Buckets.At {
+		o = msgp.AppendInt(o, z.Buckets.At[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
+	for za0004 := range z.Rows {
+		o, err = z.Rows[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0005 := range z.Records {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Records[za0005].Key)
+		o = msgp.AppendBytes(o, z.Records[za0005].Value)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Locked)))
+	for za0006 := range z.Locked {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Locked[za0006].Key)
+		o = msgp.AppendBytes(o, z.Locked[za0006].Value)
+	}
+	o = msgp.AppendBool(o, z.SaveBeforeScan)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Effects) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.State.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Segments")
+			return
+		}
+		for zb0002 > 0 {
+			z.Segments.Len, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Segments", "Len")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Segments", "At")
+				return
+			}
+			if cap(z.Segments.At) >= int(zb0003) {
+				z.Segments.At = (z.Segments.At)[:zb0003]
+			} else {
+				z.Segments.At = make([]int, zb0003)
+			}
+			for za0001 := range z.Segments.At {
+				z.Segments.At[za0001], bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Segments", "At", za0001)
+					return
+				}
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pins")
+			return
+		}
+		for zb0004 > 0 {
+			z.Pins.Len, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pins", "Len")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pins", "At")
+				return
+			}
+			if cap(z.Pins.At) >= int(zb0005) {
+				z.Pins.At = (z.Pins.At)[:zb0005]
+			} else {
+				z.Pins.At = make([]int, zb0005)
+			}
+			for za0002 := range z.Pins.At {
+				z.Pins.At[za0002], bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pins", "At", za0002)
+					return
+				}
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Buckets")
+			return
+		}
+		for zb0006 > 0 {
+			z.Buckets.Len, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets", "Len")
+				return
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets", "At")
+				return
+			}
+			if cap(z.Buckets.At) >= int(zb0007) {
+				z.Buckets.At = (z.Buckets.At)[:zb0007]
+			} else {
+				z.Buckets.At = make([]int, zb0007)
+			}
+			for za0003 := range z.Buckets.At {
+				z.Buckets.At[za0003], bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Buckets", "At", za0003)
+					return
+				}
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			for ; zb0006 > 0; zb0006-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if cap(z.Rows) >= int(zb0008) {
+			z.Rows = (z.Rows)[:zb0008]
+		} else {
+			z.Rows = make([]RowEffect, zb0008)
+		}
+		for za0004 := range z.Rows {
+			bts, err = z.Rows[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rows", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if cap(z.Records) >= int(zb0009) {
+			z.Records = (z.Records)[:zb0009]
+		} else {
+			z.Records = make([]StoredRecord, zb0009)
+		}
+		for za0005 := range z.Records {
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0005)
+				return
+			}
+			for zb0010 > 0 {
+				z.Records[za0005].Key, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0005, "Key")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				z.Records[za0005].Value, bts, err = msgp.ReadBytesZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0005, "Value")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Locked")
+			return
+		}
+		if cap(z.Locked) >= int(zb0011) {
+			z.Locked = (z.Locked)[:zb0011]
+		} else {
+			z.Locked = make([]StoredRecord, zb0011)
+		}
+		for za0006 := range z.Locked {
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Locked", za0006)
+				return
+			}
+			for zb0012 > 0 {
+				z.Locked[za0006].Key, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Locked", za0006, "Key")
+					return
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				z.Locked[za0006].Value, bts, err = msgp.ReadBytesZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Locked", za0006, "Value")
+					return
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				for ; zb0012 > 0; zb0012-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SaveBeforeScan, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SaveBeforeScan")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Effects) Msgsize() (s int) {
+	s = 1 + z.State.Msgsize() + 1 + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Segments.At) * (msgp.IntSize)) + 1 + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Pins.At) * (msgp.IntSize)) + 1 + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Buckets.At) * (msgp.IntSize)) + msgp.ArrayHeaderSize
+	for za0004 := range z.Rows {
+		s += z.Rows[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Records {
+		s += 1 + msgp.StringPrefixSize + len(z.Records[za0005].Key) + msgp.BytesPrefixSize + len(z.Records[za0005].Value)
+	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.Locked {
+		s += 1 + msgp.StringPrefixSize + len(z.Locked[za0006].Key) + msgp.BytesPrefixSize + len(z.Locked[za0006].Value)
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Epoch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint32(o, uint32(z))
@@ -1853,6 +2290,63 @@ func (z *Findings) Msgsize() (s int) {
 		s += z.Verdicts[za0001].Msgsize()
 	}
 	s += z.Highest.Msgsize() + z.Forgotten.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Former) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	o = msgp.AppendInt(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Former) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.TS.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TS")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Former) Msgsize() (s int) {
+	s = 1 + z.TS.Msgsize() + msgp.IntSize
 	return
 }
 
@@ -4409,6 +4903,132 @@ func (z *Result) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RowEffect) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendString(o, z.Key)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Old.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Old", "TS")
+		return
+	}
+	o = msgp.AppendInt(o, z.Old.Bytes)
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	o = msgp.AppendBytes(o, z.Record)
+	o = msgp.AppendBool(o, z.Spliced)
+	o = msgp.AppendBytes(o, z.Script)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RowEffect) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Old")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Old.TS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Old", "TS")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Old.Bytes, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Old", "Bytes")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.TS.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TS")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Record, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Spliced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spliced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Script, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Script")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RowEffect) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + 1 + z.Old.TS.Msgsize() + msgp.IntSize + z.TS.Msgsize() + msgp.BytesPrefixSize + len(z.Record) + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Script)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -5579,6 +6199,59 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Status) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *StoredRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Key)
+	o = msgp.AppendBytes(o, z.Value)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StoredRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Value, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *StoredRecord) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.BytesPrefixSize + len(z.Value)
 	return
 }
 

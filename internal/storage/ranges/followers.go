@@ -8,17 +8,26 @@ import (
 )
 
 //msgp:ignore follower
+//msgp:vartuple Former
 
 // Follower is told of each write to some of a range's keys. It is no part of the range's state, so it is told nothing more after a restart,
 // a Raft snapshot, a change of columns, or a split that takes any of its keys. Its methods are called while the range is locked.
 type Follower interface {
 	// Begin is told the revision of the range's columns, and a timestamp that no write so far is above.
 	Begin(revision base.Revision, newest base.Timestamp)
-	// Note must not keep the rows. The new one is nil for a deletion.
-	Note(key base.Key, old Version, ts base.Timestamp, row schema.Row)
+	// Note must not keep the row, which is nil for a deletion. One call may stand for several writes that no instant can tell apart.
+	Note(key base.Key, old Former, ts base.Timestamp, row schema.Row)
 	// Ended reports whether it wants no more.
 	Ended() bool
 }
+
+// Former is the version that a write replaces, and the length of its row. Both are zero if there was none.
+type Former struct {
+	TS    base.Timestamp
+	Bytes int
+}
+
+func (v Version) former() Former { return Former{v.TS, len(v.Row)} }
 
 type follower struct {
 	Follower
@@ -38,7 +47,9 @@ func (r *Range) pruneFollowers() {
 	})
 }
 
-func (r *Range) tellFollowers(key base.Key, old Version, ts base.Timestamp, row schema.Row) {
+// noteWrite tells the log of keys and the followers.
+func (r *Range) noteWrite(key base.Key, old Former, ts base.Timestamp, row schema.Row) {
+	r.written.Add(key, old.TS, ts)
 	for _, f := range r.followers {
 		if f.span.Contains(key) {
 			f.Note(key, old, ts, row)

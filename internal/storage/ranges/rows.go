@@ -163,8 +163,7 @@ func (r *Range) replace(key base.Key, old Version, ts base.Timestamp, row schema
 		panic(fmt.Sprintf("range %d: write at %s under version %s", r.state.Descriptor.ID, ts, old.TS))
 	}
 	r.state.HighestWrite = max(r.state.HighestWrite, ts)
-	r.written.Add(key, old.TS, ts)
-	r.tellFollowers(key, old, ts, row)
+	r.noteWrite(key, old.former(), ts, row)
 	if r.recent != nil && (r.locks[key] == nil || r.locks[key].preview == nil) { // a preview has kept it already
 		r.recent.note(key, old, ts)
 	}
@@ -172,20 +171,24 @@ func (r *Range) replace(key base.Key, old Version, ts base.Timestamp, row schema
 	segment := segmentOf(r.state.Segments, key)
 	revision := r.state.Segments[segment].Revision
 	change, oldBytes := r.measureChange(revision, old.Row, row)
-	var now Version
 	next := Version{TS: ts, Row: row}
 	if old.Row != nil {
 		next.link = r.keep(key, old, next, oldBytes)
 	}
+	var value []byte
+	stored := statemachine.RowSpace + string(key)
 	if row == nil {
 		r.state.HighestDelete = max(r.state.HighestDelete, ts)
-		r.store.Delete(statemachine.RowSpace + string(key))
+		r.store.Delete(stored)
 	} else {
 		r.state.Spared = false
-		value := next.encode()
-		statemachine.SetRow(r.store, statemachine.RowSpace+string(key), value, statemachine.Change{Table: r.columns, Base: old.TS, Old: old.Row, New: row})
-		now = decodeVersion(value)
+		value = next.encode()
+		statemachine.SetRow(r.store, stored, value, statemachine.Change{Table: r.columns, Base: old.TS, Old: old.Row, New: row})
 	}
+	if r.recording != nil {
+		r.recording.note(stored, old, ts, r.state.LastArmed, value)
+	}
+	now := decodeVersion(value)
 	r.countForPins(key, ts, func(other base.Revision) base.Totals {
 		if other == revision {
 			return change

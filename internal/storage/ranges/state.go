@@ -98,7 +98,10 @@ func (p *Prepared) only(keep func(Write) bool) *Prepared {
 }
 
 // index makes s the range's state. It is the inverse of gather.
-func (r *Range) index(s State) {
+func (r *Range) index(s State) { r.indexWith(s, r.current) }
+
+// indexWith is index for a caller that has the locked rows.
+func (r *Range) indexWith(s State, current func(base.Key) Version) {
 	r.prepared, r.locks = map[TxnID]*Prepared{}, map[base.Key]*lock{}
 	r.decisions, r.claims = map[TxnID]Decision{}, map[base.Key]Claim{}
 	r.receipts = map[receipt]*Prepared{}
@@ -106,7 +109,7 @@ func (r *Range) index(s State) {
 		r.prepared[txn.Txn] = txn
 		r.holdReceipt(txn)
 		for i := range txn.Writes {
-			r.hold(txn, &txn.Writes[i], r.current(txn.Writes[i].Key))
+			r.hold(txn, &txn.Writes[i], current(txn.Writes[i].Key))
 		}
 	}
 	for _, d := range s.Decisions {

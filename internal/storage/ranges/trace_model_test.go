@@ -57,6 +57,7 @@ type tracing struct {
 	whole, holed holedStore
 	trace        statemachine.Trace
 	lost         bool
+	through      func([]byte) statemachine.Outcome // if it is set, commands reach the sound replica by this, which stays with the left half
 }
 
 func newTracing(segmentBytes int64) *tracing { return newTracingOf(definition, segmentBytes) }
@@ -80,6 +81,10 @@ func (w *tracing) hide(keys ...string) {
 func (w *tracing) apply(c Command) *Result {
 	if c.Key == "" {
 		c.Key = followed
+	}
+	if w.through != nil {
+		result, _ := w.through(statemachine.Encode(nil, &c)).Reply.(*Result)
+		return result
 	}
 	out := w.sound.Apply(1, statemachine.Encode(nil, &c))
 	if out.Child != nil && out.Child.Descriptor.Span.Contains(followed) {

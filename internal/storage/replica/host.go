@@ -34,9 +34,11 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica/logwriter"
 	"github.com/quarrytide/tidemark/internal/storage/replica/machinestore"
+	"github.com/quarrytide/tidemark/internal/storage/replica/observer"
 	"github.com/quarrytide/tidemark/internal/storage/replica/record"
 	"github.com/quarrytide/tidemark/internal/storage/replica/retention"
 	"github.com/quarrytide/tidemark/internal/storage/replica/snapshot"
+	"github.com/quarrytide/tidemark/internal/storage/replica/stretches"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/store"
@@ -156,6 +158,8 @@ type Host struct {
 	mendingSoon     sync.Map       // the ranges for which [Replica.mendSoon] is at work
 	repairsUnderWay atomic.Int32   // snapshots for those, at either end
 	sent            sentSnapshots
+	feed            atomic.Pointer[observer.Feed] // nil on a storage node
+	effects         stretches.Keeper
 	stateBytes      atomic.Uint64                    // saved since the start
 	seeding         sync.Mutex                       // held while sending an observer its snapshot
 	leaving         atomic.Bool                      // the node is shutting down or damaged, and wants no leadership
@@ -191,6 +195,7 @@ func Start(cfg Config) (*Host, error) {
 		resendTurn:   make(chan struct{}, 1),
 		resendRooms:  map[resendLine]*semaphore.Weighted{},
 		mendTurn:     make(chan struct{}, 1),
+		effects:      stretches.Keeper{MostBytes: cfg.Memory.Count(keptEffectsBytes)},
 		mendedAt:     record.Indexes{},
 		backlogTurns: make(chan struct{}, backlogWorkers()), hugeTurns: make(chan struct{}, cfg.Memory.Count(machinestore.HugeTurns)),
 		byID: map[base.RangeID]*Replica{},

@@ -28,7 +28,9 @@ func (r *Replica) Observes() bool { return isObserver(r.id) }
 
 // StartFeed starts the feed of the host's observers, which runs until the host closes.
 func (h *Host) StartFeed(directory observer.Directory) *observer.Feed {
-	return observer.StartFeed(feedHost{services{h}}, directory, h.Logger)
+	feed := observer.StartFeed(feedHost{services{h}}, directory, h.Logger)
+	h.feed.Store(feed)
+	return feed
 }
 
 // feedHost implements [observer.Host].

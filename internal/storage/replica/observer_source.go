@@ -14,7 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// This file is a voter's side of observing. It keeps nothing about an observer, and takes no part of the Raft goroutine's
+// This file is a voter's side of observing. It keeps nothing about any one observer, and takes no part of the Raft goroutine's
 // time, so a slow or dead observer can delay no commit, wake no range, and hold no log.
 
 const (
@@ -34,19 +34,21 @@ func (h *Host) tail(q *wire.Message, room bool) (wire.Kind, raftpb.Message) {
 		return wire.NoReplica, raftpb.Message{}
 	}
 	m := raftpb.Message{Commit: r.loggedProgress(), Index: uint64(r.Descriptor().Generation)}
-	if m.Commit <= q.Index || !room {
-		return wire.Tail, m
+	if m.Commit > q.Index && room {
+		log := h.Log.Group(q.Range) // the replica may not have started
+		term, err := log.Term(q.Index)
+		if err == nil {
+			m.Entries, err = r.entries(log, q.Index+1, m.Commit+1, rangeBatchBytes)
+		}
+		switch {
+		case h.Replica(q.Range) != r: // the log may now be another replica's, with entries that are not committed
+			return wire.NoReplica, raftpb.Message{}
+		case err != nil || term != q.LogTerm:
+			return wire.TooOld, raftpb.Message{}
+		}
 	}
-	log := h.Log.Group(q.Range) // the replica may not have started
-	term, err := log.Term(q.Index)
-	if err == nil {
-		m.Entries, err = r.entries(log, q.Index+1, m.Commit+1, rangeBatchBytes)
-	}
-	switch {
-	case h.Replica(q.Range) != r: // the log may now be another replica's, with entries that are not committed
-		return wire.NoReplica, raftpb.Message{}
-	case err != nil || term != q.LogTerm:
-		return wire.TooOld, raftpb.Message{}
+	if q.Commit != 0 && h.Version() >= effectsSince {
+		r.offerEffects(&q.Message, &m, room)
 	}
 	return wire.Tail, m
 }

@@ -39,7 +39,7 @@ func (h *Host) Answer(frame []byte) ([]byte, error) {
 				return nil, err
 			}
 		case wire.Tail:
-			if kind, m := h.tail(q, len(answer) < batchBytes); kind != wire.Tail || m.Commit != q.Index {
+			if kind, m := h.tail(q, len(answer) < batchBytes); kind != wire.Tail || m.Commit != q.Index || len(m.Responses) > 0 {
 				answer = wire.Append(answer, q.Range, kind, &m)
 			}
 		case wire.Delegate:

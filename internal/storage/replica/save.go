@@ -128,7 +128,13 @@ func (h *Host) saveAll(age time.Duration, save func(*Replica)) record.Indexes {
 }
 
 // Checkpoint makes all that is applied durable in the store, but for replicas whose history has no room there.
-func (h *Host) Checkpoint() { h.checkpoint((*Replica).saveIfRoom) }
+// Observers have no log, so they first apply what they have fetched.
+func (h *Host) Checkpoint() {
+	if feed := h.feed.Load(); feed != nil {
+		feed.ApplyAll()
+	}
+	h.checkpoint((*Replica).saveIfRoom)
+}
 
 func (h *Host) checkpoint(save func(*Replica)) (durable record.Indexes) {
 	durable = h.saveAll(0, save)

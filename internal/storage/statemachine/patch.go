@@ -27,3 +27,15 @@ func SetRow(s Store, key string, value []byte, change Change) {
 		s.Set(key, value)
 	}
 }
+
+// Splice is a [Change] for a caller that lacks the old row.
+type Splice struct {
+	Base               base.Timestamp
+	OldBytes, NewBytes int    // of the rows
+	Script             []byte // from [schema.Table.AppendSplice]
+}
+
+// Splicer is a [Patcher] that takes those too.
+type Splicer interface {
+	Splice(key string, value []byte, splice Splice)
+}

@@ -20,7 +20,15 @@ const (
 
 // Patch implements [statemachine.Patcher]. The buffer and the row cache keep the whole record, and only the database gets a patch.
 func (b *Buffer) Patch(key string, value []byte, change statemachine.Change) {
-	b.set(key, value, b.patchFor(key, value, change))
+	known := statemachine.Splice{Base: change.Base, OldBytes: len(change.Old), NewBytes: len(change.New)}
+	b.set(key, value, b.patchFor(key, value, known, func(dst []byte, mostBytes int) ([]byte, bool) {
+		return change.Table.AppendSplice(dst, change.Old, change.New, mostBytes)
+	}))
+}
+
+// Splice implements [statemachine.Splicer], likewise.
+func (b *Buffer) Splice(key string, value []byte, splice statemachine.Splice) {
+	b.set(key, value, b.patchFor(key, value, splice, func(dst []byte, _ int) ([]byte, bool) { return append(dst, splice.Script...), true }))
 }
 
 // takesPatches is false for a damaged store, where a whole row is the way to get a bad block out of a read's way.
@@ -29,7 +37,7 @@ func (s *Store) takesPatches() bool {
 }
 
 // patchFor returns what makes a record from the one that the database has, or nil if it should be written whole.
-func (b *Buffer) patchFor(key string, value []byte, change statemachine.Change) []byte {
+func (b *Buffer) patchFor(key string, value []byte, change statemachine.Splice, appendScript func(dst []byte, mostBytes int) ([]byte, bool)) []byte {
 	mostBytes := len(value)/2 - leastSavedBytes
 	if mostBytes <= 0 || !b.store.takesPatches() {
 		return nil
@@ -40,9 +48,9 @@ func (b *Buffer) patchFor(key string, value []byte, change statemachine.Change) 
 	}
 	var timestamp [timestampBytes]byte
 	binary.BigEndian.PutUint64(timestamp[:], uint64(change.Base))
-	p := patch{base: nameOf(timestamp[:]), baseRowBytes: len(change.Old), checksum: checksumOf(value), head: value[:len(value)-len(change.New)]}
+	p := patch{base: nameOf(timestamp[:]), baseRowBytes: change.OldBytes, checksum: checksumOf(value), head: value[:len(value)-change.NewBytes]}
 	const usualBytes = 64
-	encoded, ok := change.Table.AppendSplice(p.append(make([]byte, 0, usualBytes)), change.Old, change.New, mostBytes)
+	encoded, ok := appendScript(p.append(make([]byte, 0, usualBytes)), mostBytes)
 	if ok && buffered {
 		encoded, ok = appendComposed(make([]byte, 0, usualBytes), earlier.patch, encoded)
 	}

@@ -123,3 +123,35 @@ func TestABacklogIsAppliedAfterASplitOrTheLossOfTheVoters(t *testing.T) {
 		})
 	}
 }
+
+// recordingNode is a [busyNode] whose source promises effects and never sends any. It may also hang.
+type recordingNode struct {
+	*busyNode
+	hangs atomic.Bool
+}
+
+func (n *recordingNode) Ask(to base.NodeID, frame []byte, timeout time.Duration) ([]wire.Message, error) {
+	if n.hangs.Load() {
+		<-n.ctx.Done()
+		return nil, n.ctx.Err()
+	}
+	answers, err := n.busyNode.Ask(to, frame, timeout)
+	answers[0].RejectHint = max(n.Progress(), 1)
+	return answers, err
+}
+
+func TestEntriesWaitForTheirEffectsOnlyBrieflyAndNotThroughAStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &recordingNode{busyNode: &busyNode{loneObserver: &loneObserver{ctx: t.Context()}, t: t, began: time.Now()}}
+		n.idle.Store(true)
+		feed := StartFeed(n, n, slog.New(slog.DiscardHandler))
+		n.mustLagAfter(HoldTime, 3)
+		n.mustLagAfter(time.Second/2, 0)
+		n.mustLagAfter(time.Second, 1)
+		fetched := n.committed()
+		n.hangs.Store(true)
+		time.Sleep(2 * FetchEvery)
+		feed.ApplyAll()
+		must.Equal(t, "the entries applied", n.Progress(), fetched)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/stretches"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 	"github.com/quarrytide/tidemark/internal/system/workqueue"
 )
@@ -55,6 +57,8 @@ type Replica interface {
 	Progress() uint64
 	// Follow applies committed entries, if they are its next ones.
 	Follow([]raftpb.Entry)
+	// Adopt takes a stretch's effects in place of its entries, and reports whether it could.
+	Adopt(stretches.Stretch) bool
 	// Remove deletes it.
 	Remove()
 }
@@ -99,18 +103,20 @@ type Feed struct {
 	seeder    seeder
 	delay     delay
 
-	lag atomic.Int64
+	lag    atomic.Int64
+	counts counts
 }
 
 // tracked is what a feed knows of one observer.
 type tracked struct {
 	Replica
-	backlog   backlog     // while it is busy, only the fetch or the applying may use this
+	backlog   backlog     // while it is busy, only the fetch or the applying may use this, and [Feed.ApplyAll]
+	using     sync.Mutex  // held by those three
 	source    base.NodeID // zero if no voter is alive, or there is no room
 	busy      bool
 	hurry     func()        // unless it is nil, lets it apply without a turn
 	behind    bool          // its source had more entries than it gave
-	currentAt time.Duration // it has applied all that its source had by then
+	currentAt time.Duration // it has applied all that its source had by then, but for an open stretch
 	misses    int           // answers that were of no use; each moves it on to the next voter, for fallbackTime
 	missedAt  time.Duration
 	tooOld    int // answers that the log no longer reaches it, since the last that was of use
@@ -203,7 +209,7 @@ func (f *Feed) syncObservers() {
 	for _, r := range f.host.Replicas() {
 		observers[r] = f.observers[r]
 		if observers[r] == nil {
-			observers[r] = &tracked{Replica: r, backlog: backlog{replica: r}, currentAt: now}
+			observers[r] = &tracked{Replica: r, backlog: backlog{replica: r, counts: &f.counts}, currentAt: now}
 		}
 		f.chooseSource(observers[r], now)
 		lag = max(lag, now-observers[r].currentAt)
@@ -278,11 +284,12 @@ func (f *Feed) fetchWhatIsDue() {
 func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 	s.fetching = true
 	began := f.host.Now()
-	for _, o := range observers {
-		o.busy, o.behind = true, false
+	awaited := make([]bool, len(observers))
+	for i, o := range observers {
+		o.busy, o.behind, awaited[i] = true, false, len(o.waiters) > 0
 	}
 	f.host.Go(func() {
-		answers, err := f.fetch(node, observers, began)
+		answers, err := f.fetch(node, observers, awaited, began)
 		f.steps.Push(func() {
 			s.fetching, s.dueAt = false, began+FetchEvery
 			if err == nil && len(answers) == 0 {
@@ -290,7 +297,7 @@ func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 			}
 			gained := false
 			for _, answer := range answers {
-				gained = gained || len(answer.Entries) > 0
+				gained = gained || len(answer.Entries)+len(answer.Responses) > 0
 			}
 			for _, o := range observers {
 				f.takeAnswer(o, answers[o.Descriptor().ID], err != nil, gained, began)
@@ -303,7 +310,9 @@ func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 func (f *Feed) takeAnswer(o *tracked, answer *wire.Message, failed, gained bool, began time.Duration) {
 	fetched := o.backlog.lastIndex()
 	lacks := func() bool { return answer != nil && answer.Commit > o.backlog.lastIndex() }
-	f.apply(o, f.allowanceFor(o, began), func() {
+	allowed := f.allowanceFor(o, began)
+	allowed.holds = allowed.holds && !failed // no effects are to be expected
+	f.apply(o, allowed, func() {
 		switch {
 		case failed || answer != nil && answer.Kind != wire.Tail:
 			f.miss(o, answer != nil && answer.Kind == wire.TooOld)
@@ -318,12 +327,18 @@ func (f *Feed) takeAnswer(o *tracked, answer *wire.Message, failed, gained bool,
 }
 
 // allowanceFor says what an observer may leave unapplied. A range that has split off fetches nothing until the split is applied,
-// and its voters' logs move on meanwhile. So nothing is left while the observers and the range map differ.
+// and its voters' logs move on meanwhile. So while the observers and the range map differ, nothing is left but an open stretch, which has no split.
 func (f *Feed) allowanceFor(o *tracked, now time.Duration) allowance {
-	if len(o.waiters) > 0 || !f.seeder.complete {
+	switch {
+	case len(o.waiters) > 0:
 		return allowance{}
+	case !f.seeder.complete:
+		return allowance{heldAfter: now - HoldTime, holds: true}
 	}
-	return allowance{after: now - f.delay.length, bytes: min(maxBacklogBytes, maxBacklogsBytes/len(f.observers))}
+	return allowance{
+		after: now - f.delay.length, bytes: min(maxBacklogBytes, maxBacklogsBytes/len(f.observers)),
+		heldAfter: now - f.delay.length - HoldTime, holds: true,
+	}
 }
 
 // hasAll notes that the source had no further entries at some time. Unless the source gave entries, that
@@ -332,22 +347,25 @@ func (o *tracked) hasAll(at time.Duration, gaveEntries bool) {
 	if gaveEntries || o.misses == 0 {
 		o.tooOld = 0
 	}
-	if !o.backlog.isEmpty() {
+	if !o.backlog.isEmpty() && !o.backlog.awaitsEffects() {
 		o.currentAt = max(o.currentAt, o.backlog.batches[0].fetchedAt-IdleFetchEvery)
 		return
 	}
 	if o.tooOld == 0 {
 		o.currentAt = at
 	}
-	o.release(at)
+	if o.backlog.isEmpty() {
+		o.release(at)
+	}
 }
 
 // fetch asks one node for all of some observers' new entries, and adds them to their backlogs. The answers leave out ranges with no news.
-func (f *Feed) fetch(node base.NodeID, observers []*tracked, now time.Duration) (map[base.RangeID]*wire.Message, error) {
+func (f *Feed) fetch(node base.NodeID, observers []*tracked, awaited []bool, now time.Duration) (map[base.RangeID]*wire.Message, error) {
 	frame := f.host.NewFrame()
-	for _, o := range observers {
-		last := o.backlog.last()
-		frame = wire.Append(frame, o.Descriptor().ID, wire.Tail, &raftpb.Message{Index: last.Index, LogTerm: last.Term, Reject: true})
+	for i, o := range observers {
+		o.using.Lock()
+		frame = wire.Append(frame, o.Descriptor().ID, wire.Tail, o.backlog.question(awaited[i]))
+		o.using.Unlock()
 	}
 	list, err := f.host.Ask(node, frame, fetchTime)
 	answers := make(map[base.RangeID]*wire.Message, len(list))
@@ -356,7 +374,9 @@ func (f *Feed) fetch(node base.NodeID, observers []*tracked, now time.Duration) 
 	}
 	for _, o := range observers {
 		if answer := answers[o.Descriptor().ID]; answer != nil {
-			o.backlog.add(answer.Entries, now)
+			o.using.Lock()
+			o.backlog.add(&answer.Message, now)
+			o.using.Unlock()
 		}
 	}
 	return answers, err

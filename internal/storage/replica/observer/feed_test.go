@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
+	"github.com/quarrytide/tidemark/internal/storage/replica/stretches"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
@@ -37,6 +38,7 @@ func (o *loneObserver) Descriptor() base.Descriptor   { return base.Descriptor{I
 func (o *loneObserver) Applied() raftlog.Position     { return raftlog.Position{Index: o.Progress()} }
 func (o *loneObserver) Progress() uint64              { return o.applied.Load() }
 func (o *loneObserver) Follow(entries []raftpb.Entry) { o.applied.Add(uint64(len(entries))) }
+func (o *loneObserver) Adopt(stretches.Stretch) bool  { return false }
 func (o *loneObserver) Remove()                       { o.removed.Add(1) }
 func (o *loneObserver) Voters(base.Key) []base.NodeID { return []base.NodeID{1, 2, 3} }
 func (o *loneObserver) Assigned() []base.Descriptor   { return nil }
@@ -47,7 +49,7 @@ func (o *loneObserver) Ask(to base.NodeID, _ []byte, _ time.Duration) ([]wire.Me
 	if to != o.hasLog {
 		return []wire.Message{{Range: 7, Kind: wire.TooOld}}, nil
 	}
-	return []wire.Message{{Range: 7, Kind: wire.Tail, Message: raftpb.Message{Commit: 2, Entries: make([]raftpb.Entry, 2-o.Progress())}}}, nil
+	return []wire.Message{{Range: 7, Kind: wire.Tail, Message: raftpb.Message{Commit: 2, Entries: []raftpb.Entry{{Index: 1}, {Index: 2}}[o.Progress():]}}}, nil
 }
 
 func TestAnObserverIsDeletedOnlyIfItIsTooOldForEveryVoter(t *testing.T) {

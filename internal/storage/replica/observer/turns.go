@@ -3,6 +3,9 @@ package observer
 import (
 	"context"
 	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A node's observers take turns to apply. When dozens did so at once, they queued for the locks of the store's cache, and the scans
@@ -38,7 +41,7 @@ func (f *Feed) apply(o *tracked, a allowance, done func(), soon bool) {
 		if f.host.Context().Err() != nil {
 			return
 		}
-		o.backlog.applyDownTo(a)
+		o.applyDownTo(a)
 		f.steps.PushQuietly(func() {
 			o.busy, o.hurry = false, nil
 			done()
@@ -47,4 +50,31 @@ func (f *Feed) apply(o *tracked, a allowance, done func(), soon bool) {
 			f.steps.Wake()
 		}
 	})
+}
+
+func (o *tracked) applyDownTo(a allowance) {
+	o.using.Lock()
+	defer o.using.Unlock()
+	o.backlog.applyDownTo(a)
+}
+
+// applyAllTime leaves a node that is stopping the time to save what has been applied.
+const applyAllTime = time.Second
+
+// ApplyAll applies what has been fetched so far, since it may be all that is left of some writes. It waits for no source, and gives up after a second.
+func (f *Feed) ApplyAll() {
+	ctx, cancel := context.WithTimeout(f.host.Context(), applyAllTime)
+	defer cancel()
+	f.steps.Push(func() {
+		defer cancel()
+		var workers errgroup.Group
+		workers.SetLimit(int(f.allTurns))
+		for _, o := range f.observers {
+			if f.room != NoRoom && ctx.Err() == nil {
+				workers.Go(func() error { o.applyDownTo(allowance{}); return nil })
+			}
+		}
+		_ = workers.Wait()
+	})
+	<-ctx.Done()
 }

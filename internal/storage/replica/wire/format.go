@@ -44,6 +44,9 @@
 //   - 6: In the request: Index and LogTerm name an observer's last entry. In the reply: Commit is the last entry that the voter has
 //     applied, Index is its generation, and Entries are those that follow the observer's: about 1 MiB for a range and 4 MiB in all.
 //     A range with no news is left out.
+//     A request with a Commit also asks, from version 6 on, for the effects of the entries after that one. With a Vote, it asks that
+//     the open stretch be ended now. Each of the reply's Responses is a stretch: Index is the entry before it, Commit and LogTerm name
+//     its last, and Context is a ranges.Effects. RejectHint, unless it is zero, is the entry after which the next stretch begins.
 //   - 3: In the reply: The node has no such replica.
 //   - 7: In the reply: The log no longer has the entries that follow.
 //   - 8: In the request: Asks for a snapshot, which is posted on a bulk connection. In the reply: Nothing, once that has been
