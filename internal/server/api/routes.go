@@ -128,6 +128,13 @@ func (s *server) routes() []route {
 		{pattern: "GET /v1/schedules/{name}", roles: partners, handle: s.refreshed(s.getSchedule)},
 		{pattern: "DELETE /v1/schedules/{name}", roles: admins, handle: s.deleteSchedule},
 
+		{pattern: "POST /v1/sources", roles: admins, handle: s.withSources(s.openSource)},
+		{pattern: "GET /v1/sources", roles: monitors, handle: s.refreshed(s.listSources)},
+		{pattern: "GET /v1/sources/{name}", roles: monitors, handle: s.refreshed(s.withSources(s.getSource))},
+		{pattern: "POST /v1/sources/{name}/steps", roles: admins, handle: s.withSources(s.takeStep)},
+		{pattern: "POST /v1/sources/{name}/release", roles: admins, handle: s.withSources(s.releaseSource)},
+		{pattern: "DELETE /v1/sources/{name}", roles: admins, handle: s.withSources(s.deleteSource)},
+
 		{pattern: "POST /v1/keys", roles: admins, handle: s.createKey},
 		{pattern: "GET /v1/keys", roles: admins, handle: s.listKeys},
 		{pattern: "PATCH /v1/keys/{name}", roles: admins, handle: s.changeKey},

@@ -120,6 +120,9 @@ func printExport(cmd *cobra.Command, flags *clientFlags, e client.Export) error 
 		{"Taken", display.WallTime(e.SnapshotTime) + lateness(e.LateSeconds)},
 		{"Expires", display.WallTime(e.ExpiresAt)},
 	}
+	if e.Source != nil {
+		lines = append(lines, []string{"Source", positionIn(e.Source)})
+	}
 	if e.Since != "" {
 		lines = append(lines, []string{"Since", e.Since})
 	}
