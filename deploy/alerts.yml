@@ -123,6 +123,14 @@ groups:
         labels: {severity: page}
         annotations: {summary: "A scheduled snapshot was taken late, so partners get it only if they ask for a late one."}
 
+      - alert: TidemarkSourceLagging
+        expr: >-
+          min by (job, source) (tidemark_cluster_source_lag_seconds) > 60
+          unless on (job, source) max by (job, source) (tidemark_cluster_source_state{state="copying"}) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The follower of {{ $labels.source }} has stopped or is behind, so partners get old rows, and PostgreSQL keeps its log."}
+
       - alert: TidemarkCopyMissing
         expr: >-
           max by (job, schedule, partner) (tidemark_cluster_partner_copy{state="missing"})

@@ -343,7 +343,11 @@ paths:
     post:
       operationId: commit
       summary: Commit a transaction (admin, writer)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}]
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/Sent"}
+        - {name: Tidemark-Follower, in: header, description: "Only from a source's follower: its id and the number of its step, with a space between.", schema: {type: string}}
+        - {name: Tidemark-Position, in: header, description: "With Tidemark-Follower: the LSN and the time at which the transaction leaves the tables whole, with a space between.", schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -1117,6 +1121,117 @@ paths:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/sources:
+    post:
+      operationId: followSource
+      summary: Become a source's follower, and create the source if need be (admin)
+      description: Once it is answered, nothing that an earlier follower has sent takes effect. A source that has been released gives 409 `deposed`. It needs cluster version 6.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name]
+              properties:
+                name: {type: string}
+                tables: {type: array, nullable: true, maxItems: 4096, items: {type: string}, description: "They need not exist yet. One that is left out becomes an ordinary table, which needs the source to be whole."}
+                adopt: {type: boolean, description: Take ordinary tables that exist. The source then has no position until it has been copied again.}
+                lease_s: {type: number, default: 28800, description: Of the pin that a split takes.}
+      responses:
+        "200": {$ref: "#/components/responses/Follower"}
+        "201": {$ref: "#/components/responses/Follower"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listSources
+      summary: List the sources that have not been released (admin, monitor)
+      responses:
+        "200":
+          description: The sources.
+          content:
+            application/json:
+              schema: {type: object, required: [sources], properties: {sources: {type: array, items: {$ref: "#/components/schemas/Source"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sources/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      operationId: getSource
+      summary: Describe a source (admin, monitor)
+      responses:
+        "200": {$ref: "#/components/responses/Source"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteSource
+      summary: Delete a source with its tables, or free the name of one that has been released (admin)
+      parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
+      responses:
+        "202": {$ref: "#/components/responses/Pending"}
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sources/{name}/steps:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: takeStep
+      summary: Take a follower's step (admin)
+      description: |
+        Every step is safe to repeat. A commit, a restart, a resume and the first split after any of those need a higher `step` than any before, and end the turns of the earlier ones. The others give the present number.
+
+        - `commit` says that the tables are whole at `position`. To commit rows with it, send a transaction with Tidemark-Follower and Tidemark-Position instead.
+        - `split` pins the tables if they are whole, and lets the follower write anything up to `position`. Those calls have Tidemark-Follower, and may also create, alter, replace and delete the tables.
+        - `leap` is a split that gives up the scheduled times which it passes, and `restart` one that voids the position, for a new copy.
+        - `resume` only ends the earlier turns, so that the answer says for certain where they have left the source.
+        - `refresh` says that the follower runs. `note` and `tables` replace those, if `serial` is higher than the last. `stop` gives its reason in `text`.
+        - `release` answers the request whose number is in `serial`.
+
+        409 `deposed` means that it is no longer the follower. `out_of_turn` means that the step is old, or that the position goes back or is short of `reach`.
+        `snapshot_due` means that the position's time is after `due`: commit just the transactions up to then, with that as the time.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [follower, action]
+              properties:
+                follower: {type: string}
+                step: {$ref: "#/components/schemas/Count"}
+                action: {type: string, enum: [commit, split, leap, restart, resume, refresh, note, tables, stop, release]}
+                position: {type: object, additionalProperties: false, required: [lsn, time], properties: {lsn: {$ref: "#/components/schemas/LSN"}, time: {type: string, format: date-time}}}
+                text: {type: string, description: A note has up to 512 KiB.}
+                serial: {$ref: "#/components/schemas/Count"}
+                tables: {type: array, items: {type: string}}
+                adopt: {type: boolean}
+      responses:
+        "200": {$ref: "#/components/responses/Source"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sources/{name}/release:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: releaseSource
+      summary: Ask a source's follower to catch up, and to make its tables ordinary ones (admin)
+      description: The request stands for 10 s. Send it again with `renew` until the answer has `released`, and without if the source is no longer `releasing`.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                force: {type: boolean, description: Do not wait for the follower. The tables must be whole.}
+                renew: {type: boolean}
+      responses:
+        "200":
+          description: Where the source stands.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [source], properties: {released: {type: boolean}, source: {$ref: "#/components/schemas/Source"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/keys:
     post:
       operationId: createKey
@@ -1391,6 +1506,16 @@ components:
       schema: {type: string, pattern: "^[0-9]+$"}
 
   responses:
+    Source:
+      description: The source.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Source"}
+    Follower:
+      description: The new follower's id, and where the source stands.
+      content:
+        application/json:
+          schema: {type: object, additionalProperties: false, required: [follower, source], properties: {follower: {type: string}, source: {$ref: "#/components/schemas/Source"}}}
     Backup:
       description: The tables as they were at the instant, and the settings.
       content:

@@ -218,6 +218,7 @@ Some entries keep words that the code and the manual no longer use.
 | [proxies](proxies.md) | Working behind load balancers | The option `Connection: tidemark-reads`, by [streams](live-cost.md) |
 | [pull-failures](pull-failures.md) | What a failed or doubled `pull` leaves behind | |
 | [exec](exec.md) | Running a command only on a whole copy, and failing if any stage of it fails | |
+| [sources](sources.md) | Instants of a followed database only where its tables are whole, and fencing its followers | |
 | [sync](sync.md) | A partner's whole night in one command: when a target is up to date, and when a snapshot is due | |
 | [sync-postgresql](sync-postgresql.md) | Changing all tables in one transaction that reads them back before it commits | |
 | [pull-speed](pull-speed.md) | What limits `pull` and curl on a fast link | |

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/backup"
 )
 
 // sourceStory has a source "pg" with the tables "left" and "right". Its transaction N has the LSN N, and sets row 1 of both to N.
@@ -306,6 +307,9 @@ func TestABackupTakesEachSourceAtItsOwnPosition(t *testing.T) {
 		if _, rows, err := s.export(s.admin, client.ExportRequest{Table: "left", Snapshot: "second", Since: "first"}); rows != `{"_op":"upsert","id":1,"n":2}`+"\n" {
 			s.Fatalf("the changes between two backups are %q, %v", rows, err)
 		}
+		job := backup.Job{Client: s.admin, Dir: t.TempDir() + "/backup", Notify: func(string) {}, Progress: func(_, _ int64) {}}
+		_, err = backup.Take(s.ctx, job, "")
+		s.check(err)
 		s.check(s.admin.DeleteSnapshot(s.ctx, "first"))
 		s.check(s.admin.DeleteSnapshot(s.ctx, "second"))
 		_, _, err = s.export(s.admin, client.ExportRequest{Table: "left", Snapshot: "second"})

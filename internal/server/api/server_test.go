@@ -38,7 +38,7 @@ func TestRoles(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)
 	allowed := map[string]*regexp.Regexp{
-		"monitor": regexp.MustCompile(`^GET (/v1/status|/v1/nodes/can-stop|/metrics)$`),
+		"monitor": regexp.MustCompile(`^GET (/v1/status|/v1/sources(/ledger)?|/v1/nodes/can-stop|/metrics)$`),
 		"reader":  regexp.MustCompile(`^(GET /v1/tables(/ledger(/ranges|/rows?)?)?|POST /v1/read|GET /v1/stream)$`),
 		"writer":  regexp.MustCompile(`^(GET /v1/tables(/ledger(/ranges|/rows?)?)?|POST /v1/(txn|read)|GET /v1/stream|POST .*/(split|count|delete-rows))$`),
 		"partner": regexp.MustCompile(`^(\w+ /v1/exports.*|GET /v1/(copies|deliveries|snapshots|schedules/ledger|tables|tables/ledger))$`),

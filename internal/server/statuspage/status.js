@@ -7,9 +7,10 @@
  *   export_bytes_per_s: number, sync_p99_ms: number, ranges_behind: number, observer_lag_ms?: number, yielding?: string,
  *   release_version?: number, certificate_expires_at?: string}} ClusterNode
  * @typedef {{table?: string, ranges: number, waiting_for: number[], vouch: boolean, lost_state?: number[], went_back?: number[]}} Outage
+ * @typedef {{name: string, state: "copying" | "following" | "stopped", lsn: string, lag_s: number, reason?: string}} Source
  * @typedef {{nodes: ClusterNode[], ranges: number, under_replicated: number, meta_under_replicated: boolean,
  *   unavailable: number, outages: Outage[], lost_rows?: string[], lost_outcomes?: string[], snapshots: number, history_bytes: number, cache_bytes: number,
- *   cluster_version: number, repair: {replicas: number, bytes: number, left_s?: number}}} Status
+ *   sources?: Source[], cluster_version: number, repair: {replicas: number, bytes: number, left_s?: number}}} Status
  * @typedef {{id: string, owner: string, table: string, format: string, state: string, reason?: string,
  *   bytes: number, sent_bytes: number, confirmed_bytes: number, bytes_per_s: number, held_bytes: number,
  *   storage_budget_bytes?: number, lease_left_s: number, limited_by?: string, progress?: number, verified?: boolean}} Export
@@ -32,6 +33,7 @@ const ratesAveraged = 10; // pieces are large, so a single poll's rate jumps abo
 const stillPolls = 3; // without a byte, after which a download has stopped; one answer may be too low
 const endedShown = 5;
 const certificateWarningMs = 14 * 24 * 3600 * 1000;
+const sourceLagWarning = 60; // seconds, as in the alert
 /** @type {Record<CopyState, "good" | "warn" | "bad" | "faint">} */
 const copyTones = { delivered: "good", pulling: "warn", missing: "bad", repeating: "bad", failed: "bad", not_begun: "faint" };
 const keyItem = "tidemark-key";
@@ -161,7 +163,7 @@ function showStatus(status) {
   byId("outages").replaceChildren(...status.outages.map(outageItem), ...losses);
   byId("totals").replaceChildren(...totals.map(([name, value, bad]) =>
     element("div", "", element("dt", "", name), element("dd", bad ? "bad" : "", value))));
-  byId("upkeep").replaceChildren(...upkeepBadges(status).flatMap((b) => [b, " "]));
+  byId("upkeep").replaceChildren(...[...(status.sources ?? []).map(sourceBadge), ...upkeepBadges(status)].flatMap((b) => [b, " "]));
   byId("nodes").replaceChildren(...status.nodes.map(nodeRow));
 
   const slowest = up.toSorted((a, b) => b.read_p99_ms - a.read_p99_ms)[0];
@@ -190,6 +192,14 @@ function upkeepBadges({ nodes, repair, cluster_version }) {
   const expires = nodes.flatMap((n) => n.certificate_expires_at ?? []).sort()[0];
   if (expires) badges.push(badge(Date.parse(expires) - Date.now() < certificateWarningMs ? "bad" : "faint", `certificates valid until ${expires.slice(0, 10)}`));
   return badges;
+}
+
+/** @param {Source} s */
+function sourceBadge({ name, state, lsn, lag_s, reason }) {
+  if (state === "copying") return badge("warn", `source ${name}: copying for ${duration(lag_s)}`);
+  const where = lsn === "0/0" ? "before its copy was whole" : `at ${lsn}, ${duration(lag_s)} behind`;
+  const shown = badge(state === "stopped" ? "bad" : lag_s > sourceLagWarning ? "warn" : "good", `source ${name}: ${state} ${where}`);
+  return Object.assign(shown, { title: reason ?? "" });
 }
 
 /** @param {Outage} o */

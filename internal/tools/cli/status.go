@@ -41,6 +41,9 @@ func newStatusCommand() *cobra.Command {
 				{"Export cache", display.Size(status.CacheBytes)},
 			}...)
 		}
+		for _, s := range status.Sources {
+			lines = append(lines, []string{"Source", fmt.Sprintf("%s, %s, with a lag of %s", s.Name, s.State, sourceLag(s))})
+		}
 		if err := printColumns(cmd.OutOrStdout(), append(lines, nil)); err != nil {
 			return err
 		}
