@@ -3,6 +3,7 @@ package whole
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -295,6 +296,12 @@ func TestABackupTakesEachSourceAtItsOwnPosition(t *testing.T) {
 				if table.Source.Equal(e.Source) && table.SnapshotTS == e.SnapshotTS && table.Rows == 1 {
 					found++
 				}
+			}
+			listed, err := s.admin.Snapshots(s.ctx)
+			s.check(err)
+			listed = slices.DeleteFunc(listed, func(other client.Snapshot) bool { return other.Name != name })
+			if len(listed) != 1 || listed[0].SnapshotTS != b.SnapshotTS || len(listed[0].Tables) != len(b.Tables) {
+				s.Fatalf("backup %s is listed as %+v", name, listed)
 			}
 			if found != 2 || len(b.Tables) == 2 || fmt.Sprint(b.MissingSources) != "[new]" {
 				s.Fatalf("backup %s has the tables %+v, and lacks the sources %v", name, b.Tables, b.MissingSources)

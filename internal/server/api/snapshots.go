@@ -55,11 +55,15 @@ func (s *server) listSnapshots(c *call) error {
 	}
 	var list []client.Snapshot
 	for _, snapshot := range c.view.Snapshots {
-		if d := describeSnapshot(c, snapshot); len(d.Tables) > 0 && !meta.IsRound(d.Name) && !snapshot.Hold {
+		switch d := describeSnapshot(c, snapshot); {
+		case meta.IsRound(d.Name) || snapshot.Hold:
+		case snapshot.Part: // it follows the snapshot that it belongs to
+			list[len(list)-1].Tables = append(list[len(list)-1].Tables, d.Tables...)
+		default:
 			list = append(list, d)
 		}
 	}
-	return replyList(s, c, "snapshots", list)
+	return replyList(s, c, "snapshots", slices.DeleteFunc(list, func(d client.Snapshot) bool { return len(d.Tables) == 0 }))
 }
 
 func (s *server) deleteSnapshot(c *call) error {
