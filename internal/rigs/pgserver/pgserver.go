@@ -7,6 +7,7 @@ import (
 	"os/user"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -18,13 +19,15 @@ type Server struct {
 	// Dir has the socket.
 	Dir string
 
-	t   *testing.T
-	bin string
-	as  syscall.SysProcAttr
+	t        testing.TB
+	bin      string
+	settings []string
+	as       syscall.SysProcAttr
 }
 
 // Start starts a server that ends with the test. Without PostgreSQL it skips the test, except in CI.
-func Start(t *testing.T) *Server {
+// Each setting is NAME=VALUE.
+func Start(t testing.TB, settings ...string) *Server {
 	initdb := "initdb"
 	if debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); len(debian) > 0 {
 		initdb = debian[len(debian)-1]
@@ -35,7 +38,7 @@ func Start(t *testing.T) *Server {
 	} else if err != nil {
 		t.Skip(err)
 	}
-	s := &Server{Dir: must.Get(os.MkdirTemp("", "pg")), t: t, bin: filepath.Dir(initdb)} // t.TempDir is too long for a socket, and closed to other users
+	s := &Server{Dir: must.Get(os.MkdirTemp("", "pg")), t: t, settings: settings, bin: filepath.Dir(initdb)} // t.TempDir is too long for a socket, and closed to other users
 	t.Cleanup(func() { _ = os.RemoveAll(s.Dir) })
 	if os.Getuid() == 0 { // the server must run as an ordinary user
 		nobody := must.Get(user.Lookup("nobody"))
@@ -54,7 +57,16 @@ func (s *Server) Crash() { s.run("pg_ctl", "stop", "--mode=immediate") }
 
 // Restart starts a server that has crashed.
 func (s *Server) Restart() {
-	s.run("pg_ctl", "start", "--wait", "--log", filepath.Join(s.Dir, "log"), "-o", "-F -h '' -p 5432 -k "+s.Dir)
+	options := strings.Join(append([]string{"-F -h '' -p 5432 -k " + s.Dir}, s.settings...), " -c ")
+	s.run("pg_ctl", "start", "--wait", "--log", filepath.Join(s.Dir, "log"), "-o", options)
+}
+
+// Promote restarts the server as a standby and promotes it, which begins a new timeline.
+func (s *Server) Promote() {
+	s.run("pg_ctl", "stop", "--mode=fast")
+	must.Do(os.WriteFile(filepath.Join(s.Dir, "data", "standby.signal"), nil, 0o644))
+	s.Restart()
+	s.run("pg_ctl", "promote", "--wait")
 }
 
 func (s *Server) run(name string, args ...string) {

@@ -314,7 +314,7 @@ func TestABackupTakesEachSourceAtItsOwnPosition(t *testing.T) {
 		if _, rows, err := s.export(s.admin, client.ExportRequest{Table: "left", Snapshot: "second", Since: "first"}); rows != `{"_op":"upsert","id":1,"n":2}`+"\n" {
 			s.Fatalf("the changes between two backups are %q, %v", rows, err)
 		}
-		job := backup.Job{Client: s.admin, Dir: t.TempDir() + "/backup", Notify: func(string) {}, Progress: func(_, _ int64) {}}
+		job := backup.Job{Client: s.admin, Location: t.TempDir() + "/backup", Notify: func(string) {}, Progress: func(_, _ int64) {}}
 		_, err = backup.Take(s.ctx, job, "")
 		s.check(err)
 		s.check(s.admin.DeleteSnapshot(s.ctx, "first"))

@@ -49,6 +49,8 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 snapshot expired. Sync has more.`
 		newDemoCommand(),
 		newBenchCommand(),
 		newLoadCommand(),
+		newFollowCommand(),
+		newSourcesCommand(),
 		newBackupCommand(),
 		newBackupsCommand(),
 		newRestoreCommand(),

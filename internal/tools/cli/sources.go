@@ -31,7 +31,7 @@ func newSourcesCommand() *cobra.Command {
 			return []string{s.Name, strings.Join(s.Tables, ","), s.State, s.LSN.String(), sourceLag(s), remarkOn(s)}
 		})
 	})
-	cmd.AddCommand(newReleaseCommand(flags), newDeleteSourceCommand(flags))
+	cmd.AddCommand(newSourcesVerifyCommand(flags), newReleaseCommand(flags), newDeleteSourceCommand(flags))
 	return cmd
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/system/pgdial"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 	"github.com/quarrytide/tidemark/internal/tools/mirror"
 )
@@ -59,7 +60,7 @@ func (t *Target) begin(ctx context.Context, written, reshaped []string) error {
 		if err == nil {
 			err = t.exec(ctx, lock(reshaped, "ACCESS EXCLUSIVE")+"; SET LOCAL statement_timeout = 0")
 		}
-		if !hasCode(err, queryCanceled) {
+		if !pgdial.HasCode(err, queryCanceled) {
 			return err
 		}
 		if err := t.exec(ctx, "ROLLBACK"); err != nil {
@@ -95,7 +96,7 @@ func (t *Target) change(ctx context.Context, c mirror.Copy, works []*work) error
 	for _, step := range []func(context.Context, *work) error{t.makeRoom, t.write, t.finish, t.proveWork} {
 		for _, w := range works {
 			switch err := step(ctx, w); {
-			case w.changes != nil && (errors.Is(err, errOtherRows) || hasCode(err, constraintCodes)) && !w.found.cascades:
+			case w.changes != nil && (errors.Is(err, errOtherRows) || pgdial.HasCode(err, constraintCodes)) && !w.found.cascades:
 				return misfit{w.want.Table, err}
 			case errors.Is(err, errOtherRows):
 				return unfit("table %q does not keep what it is given, as when a trigger or a column's type changes values: %v", w.want.Table, err)

@@ -2,23 +2,20 @@ package postgres
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
-	"net"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/quarrytide/tidemark/internal/system/pgdial"
 	"github.com/quarrytide/tidemark/internal/tools/mirror"
 )
 
 const (
-	connectTimeout, closeTimeout = 20 * time.Second, time.Second
+	closeTimeout = time.Second
 	// lockClass is the first half of the advisory lock's key, "tdmk". The other is the schema's OID.
 	lockClass = 0x74646d6b
 )
@@ -37,48 +34,20 @@ const (
 	queryCanceled    = "57014"
 )
 
-// Each of these has some error codes, or their classes.
-var (
-	// passingCodes are of broken connections, deadlocks, too many connections, and a server that is stopping or starting.
-	passingCodes = []string{"08", "40", "53300", "57P01", "57P02", "57P03", "57P05"}
-	// unfitCodes are of values, constraints, dependent objects, privileges, limits, replica identities and triggers.
-	unfitCodes = []string{"0A", "22", "23", "27", "2B", "42", "54", "55000", "P0"}
-)
+// unfitCodes are the error codes, or their classes, of values, constraints, dependent objects, privileges, limits, replica identities and triggers.
+var unfitCodes = []string{"0A", "22", "23", "27", "2B", "42", "54", "55000", "P0"}
 
-func hasCode(err error, codes ...string) bool {
-	refusal, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && slices.ContainsFunc(codes, func(code string) bool { return strings.HasPrefix(refusal.Code, code) })
-}
-
-// parseLocation returns errors that have nothing of the URL, since a password may be anywhere in a malformed one.
 func parseLocation(location string) (*pgx.ConnConfig, error) {
-	const advice = "write it as postgres://USER@HOST:PORT/DATABASE?sslmode=verify-full, with such characters as @, / and # percent-encoded"
-	_, rest, _ := strings.Cut(location, "://")
-	// Such an @ may end a password that has one of these characters, and whose parts would be printed as a port and a database.
-	if end := strings.IndexAny(rest, "/?#"); end >= 0 && strings.Contains(rest[end:], "@") {
-		return nil, errors.New("the URL of PostgreSQL has an @ after its host: " + advice)
+	config, err := pgdial.Parse(location, "tidemark sync")
+	if err == nil {
+		config.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec // tables change under a prepared statement
 	}
-	config, err := pgx.ParseConfig(location)
-	if err != nil {
-		return nil, errors.New("the URL of PostgreSQL cannot be read, or names a file that cannot: " + advice)
-	}
-	config.RuntimeParams["client_encoding"] = "UTF8"
-	if config.RuntimeParams["application_name"] == "" {
-		config.RuntimeParams["application_name"] = "tidemark sync"
-	}
-	if config.ConnectTimeout == 0 {
-		config.ConnectTimeout = connectTimeout
-	}
-	config.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec // tables change under a prepared statement
-	return config, nil
+	return config, err
 }
 
 func (t *Target) connect(ctx context.Context) (err error) {
 	t.conn, err = pgx.ConnectConfig(ctx, t.config)
-	_, answered := errors.AsType[*pgconn.PgError](err)
-	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	_, ofNetwork := errors.AsType[net.Error](err)
-	if hasCode(err, passingCodes...) || !answered && !untrusted && (ofNetwork || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) {
+	if pgdial.Unreachable(err) {
 		return fmt.Errorf("%w: %w", mirror.ErrUnreachable, err)
 	}
 	return err
@@ -115,7 +84,7 @@ func (t *Target) keepOthersOut(ctx context.Context) error {
 	}
 	t.schema = *schema
 	err := t.exec(ctx, fmt.Sprintf("SET LOCAL lock_timeout = '3s'; SELECT pg_advisory_lock(%d, (%d)::int4)", lockClass, int64(*oid)))
-	if hasCode(err, lockNotAvailable) {
+	if pgdial.HasCode(err, lockNotAvailable) {
 		return fmt.Errorf("%w, schema %q", mirror.ErrInUse, t.schema)
 	}
 	return err
@@ -133,9 +102,9 @@ func (t *Target) explain(err error) error {
 	switch {
 	case err == nil, errors.Is(err, mirror.ErrUnfit):
 		return err
-	case t.conn.IsClosed() || hasCode(err, passingCodes...):
+	case t.conn.IsClosed() || pgdial.HasCode(err, pgdial.PassingCodes...):
 		return fmt.Errorf("%w: %w", mirror.ErrUnreachable, err)
-	case answered && hasCode(err, unfitCodes...):
+	case answered && pgdial.HasCode(err, unfitCodes...):
 		return fmt.Errorf("%w: %w %.1000s", mirror.ErrUnfit, err, strings.TrimSpace(refusal.Detail+" "+refusal.Where))
 	}
 	return err

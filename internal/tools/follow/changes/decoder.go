@@ -1,0 +1,275 @@
+package changes
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/system/contain"
+)
+
+const (
+	// A long transaction is handed on in pieces of about this size.
+	pieceRows, pieceBytes = 1024, 512 << 10
+	// changeBytes is about what a change takes in memory besides its row.
+	changeBytes = 160
+	// unsentBytes is allowed for a row that has yet to be read from elsewhere.
+	unsentBytes = 128 << 10
+	slabBytes   = 64 << 10
+	keyFlag     = 1
+)
+
+// Change is what a statement did to one row.
+type Change struct {
+	Table *Table
+	// Old is the row's key before, and Key its key afterwards. Each is empty if there is no such row.
+	Old, Key string
+	// Row is nil if it is deleted, or has a value that the cluster cannot hold.
+	Row schema.Row
+	// Kept has the columns whose values were not sent. They are null in Row.
+	Kept []int
+}
+
+// Piece is a transaction or a part of one. One without a Time only says that the stream has come to End.
+type Piece struct {
+	XID  uint32
+	Time time.Time // of the commit
+	// Reach is the first position that has the transaction.
+	Reach LSN
+	// End is the position after the transaction, or zero if another piece of it follows.
+	End     LSN
+	Changes []Change
+	// Truncated has the tables that are emptied after those changes.
+	Truncated []*Table
+	// Rows is the most keys that the changes write, and Bytes about the memory that they take.
+	Rows, Bytes int
+	// Gap, if it is set, ends the stream.
+	Gap *Gap
+}
+
+// Gap says that the stream does not tell what has become of a table's rows.
+type Gap struct {
+	Table string
+	Cause string
+}
+
+func (g *Gap) Error() string { return fmt.Sprintf("table %q %s", g.Table, g.Cause) }
+
+// relation is a table as the stream describes it.
+type relation struct {
+	message *pglogrepl.RelationMessage
+	// These are set once a change needs them.
+	converter *Converter
+	places    []int // of the message's columns in the table, or -1
+	lacksTill LSN   // the position up to which its columns are enough
+}
+
+// Decoder reads the messages of pgoutput's first protocol, in which each transaction comes whole and after its commit.
+type Decoder struct {
+	tables    map[uint32]*Table
+	relations map[uint32]*relation
+
+	piece     Piece
+	open      bool
+	described uint32 // by the last message. Before a partition's first change, that is the partition, although the change names its root.
+	old, new  [][]byte
+	slab      []byte
+}
+
+// NewDecoder returns a decoder for a new connection.
+func NewDecoder(tables []*Table) *Decoder {
+	d := &Decoder{tables: map[uint32]*Table{}, relations: map[uint32]*relation{}}
+	for _, t := range tables {
+		d.tables[t.OID] = t
+	}
+	return d
+}
+
+// InTransaction reports whether a transaction has begun and not ended.
+func (d *Decoder) InTransaction() bool { return d.open }
+
+// Decode takes the next message, of which it keeps nothing, and returns a piece if one is complete.
+func (d *Decoder) Decode(data []byte) (_ Piece, complete bool, _ error) {
+	var message pglogrepl.Message
+	err := contain.Call(func() (err error) { // it trusts the lengths in a message
+		message, err = pglogrepl.Parse(data)
+		return err
+	})
+	if err == nil {
+		err = d.take(message)
+	}
+	if gap, ok := errors.AsType[*Gap](err); ok {
+		d.piece.Gap = gap
+	} else if err != nil {
+		return Piece{}, false, fmt.Errorf("a replication message cannot be read: %w", err)
+	}
+	piece := d.piece
+	if piece.End == 0 && piece.Gap == nil && piece.Truncated == nil && piece.Rows < pieceRows && piece.Bytes < pieceBytes {
+		return Piece{}, false, nil
+	}
+	d.piece = Piece{XID: piece.XID, Time: piece.Time, Reach: piece.Reach}
+	return piece, true, nil
+}
+
+func (d *Decoder) take(message pglogrepl.Message) error {
+	switch m := message.(type) {
+	case *pglogrepl.BeginMessage:
+		d.piece, d.open = Piece{XID: m.Xid, Time: m.CommitTime, Reach: m.FinalLSN + 1}, true
+	case *pglogrepl.CommitMessage:
+		d.piece.End, d.open, d.described = m.TransactionEndLSN, false, 0
+	case *pglogrepl.RelationMessage:
+		d.relations[m.RelationID], d.described = &relation{message: m}, m.RelationID
+	case *pglogrepl.InsertMessage:
+		return d.change(m.RelationID, nil, m.Tuple, false)
+	case *pglogrepl.UpdateMessage:
+		return d.change(m.RelationID, m.OldTuple, m.NewTuple, true)
+	case *pglogrepl.DeleteMessage:
+		return d.change(m.RelationID, m.OldTuple, nil, true)
+	case *pglogrepl.TruncateMessage:
+		d.described = 0
+		for _, oid := range m.RelationIDs {
+			if t := d.table(oid); t != nil {
+				d.piece.Truncated = append(d.piece.Truncated, t)
+			}
+		}
+	}
+	return nil
+}
+
+// table returns nil if a relation is not followed, or if its copy has the transaction.
+func (d *Decoder) table(oid uint32) *Table {
+	if t := d.tables[oid]; t != nil && d.piece.Reach > t.Copied {
+		return t
+	}
+	return nil
+}
+
+func (d *Decoder) change(oid uint32, old, now *pglogrepl.TupleData, existed bool) (err error) {
+	t, partition := d.table(oid), d.described
+	d.described = 0
+	if t == nil {
+		return nil
+	} else if partition != 0 && partition != oid && !slices.Contains(t.Partitions, partition) {
+		return &Gap{t.Name, "has had another partition for a while"}
+	}
+	r := d.relations[oid]
+	if r == nil {
+		return errors.New("a row has come before its table's description")
+	}
+	if r.converter == nil {
+		err = r.match(t)
+	}
+	if err != nil {
+		return err
+	} else if d.piece.Reach > r.lacksTill {
+		return &Gap{t.Name, "has lacked a column for a while"}
+	}
+	c := Change{Table: t}
+	if old != nil {
+		if d.old, _, err = r.spread(d.old, old, nil); err != nil {
+			return err
+		}
+		if c.Old, err = r.converter.Key(d.old); err != nil {
+			return unfitKey(t, err)
+		}
+	}
+	if now != nil {
+		if err = d.convert(&c, r, now, old != nil); err != nil {
+			return err
+		}
+	}
+	if existed && old == nil {
+		c.Old = c.Key
+	}
+	d.piece.Changes = append(d.piece.Changes, c)
+	d.piece.Rows++
+	if c.Old != "" && c.Key != "" && c.Old != c.Key {
+		d.piece.Rows++
+	}
+	if c.Key != "" && (c.Row == nil || c.Kept != nil && c.Old != c.Key) {
+		d.piece.Bytes += unsentBytes
+	}
+	d.piece.Bytes += changeBytes + len(c.Row) + len(c.Key) + len(c.Old)
+	return nil
+}
+
+func unfitKey(t *Table, err error) error {
+	return &Gap{t.Name, "has had a key that cannot be held (" + err.Error() + ")"}
+}
+
+func (d *Decoder) convert(c *Change, r *relation, tuple *pglogrepl.TupleData, hasOld bool) (err error) {
+	var old [][]byte
+	if hasOld {
+		old = d.old
+	}
+	if d.new, c.Kept, err = r.spread(d.new, tuple, old); err != nil {
+		return err
+	}
+	if cap(d.slab) < slabBytes/64 {
+		d.slab = make([]byte, 0, slabBytes)
+	}
+	row, unfit := r.converter.AppendRow(d.slab, d.new)
+	if unfit == nil {
+		c.Row, c.Key, d.slab = slices.Clip(row), c.Table.KeyOf(row), row[len(row):]
+		return nil
+	}
+	c.Kept = nil
+	if c.Key, err = r.converter.Key(d.new); err != nil {
+		return unfitKey(c.Table, err)
+	}
+	return nil
+}
+
+// match finds the table's columns among the message's. They must come in order, which they do not if two have exchanged names.
+func (r *relation) match(t *Table) error {
+	r.places, r.lacksTill = make([]int, len(r.message.Columns)), ^LSN(0)
+	last := -1
+	for i, c := range r.message.Columns {
+		place, known := t.Schema.Column(c.Name)
+		switch {
+		case !known && slices.Contains(t.Dropped, c.Name):
+			place = -1
+		case !known || place < last:
+			return &Gap{t.Name, fmt.Sprintf("has had another column %q for a while", c.Name)}
+		case !t.Columns[place].Nullable && c.Flags&keyFlag == 0:
+			return &Gap{t.Name, "has had another replica identity for a while"}
+		}
+		r.places[i], last = place, max(last, place)
+	}
+	for place, c := range t.Columns {
+		if !slices.Contains(r.places, place) {
+			r.lacksTill = min(r.lacksTill, t.Added[c.Name])
+		}
+	}
+	r.converter = t.NewConverter()
+	return nil
+}
+
+// spread returns a tuple's values by the table's columns. One that is unchanged comes from the old tuple, or else is listed as kept.
+// Such a value is never null, so a null in the old tuple only means that it was not sent there either.
+func (r *relation) spread(room [][]byte, tuple *pglogrepl.TupleData, old [][]byte) (values [][]byte, kept []int, _ error) {
+	if len(tuple.Columns) != len(r.places) {
+		return nil, nil, fmt.Errorf("a row has %d columns, and not %d", len(tuple.Columns), len(r.places))
+	}
+	width := len(r.converter.table.Columns)
+	values = slices.Grow(room[:0], width)[:width]
+	clear(values)
+	for i, c := range tuple.Columns {
+		switch place := r.places[i]; {
+		case place < 0, c.DataType == pglogrepl.TupleDataTypeNull:
+		case c.DataType == pglogrepl.TupleDataTypeText:
+			values[place] = c.Data
+		case c.DataType != pglogrepl.TupleDataTypeToast:
+			return nil, nil, fmt.Errorf("a value is of the kind %q", c.DataType)
+		case old != nil && old[place] != nil:
+			values[place] = old[place]
+		default:
+			kept = append(kept, place)
+		}
+	}
+	return values, kept, nil
+}

@@ -1,0 +1,268 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/follow/changes"
+	"github.com/quarrytide/tidemark/internal/tools/follow/upstream"
+)
+
+// session lasts until the next failure, or the next change of a table's definition.
+type session struct {
+	*run
+	conn        *upstream.Conn
+	publication *upstream.Publication
+
+	noteMu sync.Mutex // held to change or save the note during a copy
+	note   *note
+	saved  string
+}
+
+func (r *run) session(ctx context.Context) (err error) {
+	s := &session{run: r}
+	if s.conn, err = r.server.Connect(ctx); err != nil {
+		return err
+	}
+	defer s.conn.Close()
+	if err = s.open(ctx); err != nil {
+		return err
+	}
+	if err = s.prepareTables(ctx); err == nil {
+		err = s.stream(ctx)
+	}
+	if needsPerson(err) && client.CodeOf(err) != client.Deposed && s.catalogHasChanged(ctx) { // such as a column that was dropped as it was read
+		return fmt.Errorf("%w: %s", errReshaped, err.Error())
+	}
+	return err
+}
+
+func (s *session) catalogHasChanged(ctx context.Context) bool {
+	conn, err := s.server.Connect(ctx)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	now, err := conn.Describe(ctx, s.Publication)
+	return err != nil || !now.ReadsAs(s.publication)
+}
+
+// open checks all that it can before it takes the source over, so that a mistaken command stops no follower.
+func (s *session) open(ctx context.Context) error {
+	err := s.conn.Check(ctx)
+	if errors.Is(err, upstream.ErrStandby) && s.follower != nil { // a failover may be under way
+		return upstream.ErrStandby
+	} else if err != nil {
+		return err
+	}
+	if s.publication, err = s.conn.Describe(ctx, s.Publication); err != nil {
+		return err
+	}
+	if s.follower == nil {
+		err = s.takeOver(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	source, err := s.follower.Resume(ctx)
+	if err != nil {
+		return err
+	}
+	origin, lost, err := s.examine(ctx, source)
+	if err != nil {
+		return err
+	}
+	if lost != "" || s.note.Slot == "" {
+		err = s.beginAfresh(ctx, origin, lost)
+	}
+	s.slot, s.note.Origin, s.note.Publication = s.note.Slot, origin, s.Publication
+	if err != nil || s.note.Start != 0 {
+		return err
+	}
+	return s.createSlot(ctx)
+}
+
+func (s *session) takeOver(ctx context.Context) error {
+	source, err := s.client.Source(ctx, s.Name)
+	if err != nil && client.CodeOf(err) != client.NotFound {
+		return err
+	}
+	if source.Released {
+		return upstream.Unfit("the source %s has been released for good: to follow again, use another --name and --adopt", s.Name)
+	}
+	if _, _, err = s.examine(ctx, source); err != nil {
+		return err
+	}
+	if s.follower, err = s.client.Follow(ctx, client.SourceRequest{Name: s.Name, Tables: s.withPublished(source.Tables), Adopt: s.Adopt}); err != nil {
+		return explainClaim(err)
+	}
+	close(s.claimed)
+	idle, _ := s.conn.IdleSlots(ctx, s.Name) // it is only for advice
+	for _, slot := range idle {
+		if slot != s.note.Slot {
+			s.Notify(fmt.Sprintf("the idle slot %s makes PostgreSQL keep its log: unless another cluster needs it, run SELECT pg_drop_replication_slot('%[1]s')", slot))
+		}
+	}
+	return nil
+}
+
+func explainClaim(err error) error {
+	switch client.CodeOf(err) {
+	case client.AlreadyExists:
+		return upstream.Unfit("%s: delete that table, or pass --adopt to replace its rows", err.Error())
+	case client.NotFound, client.InUse, client.ConditionFailed:
+		return upstream.Unfit("the cluster refuses the source: %s", err.Error())
+	}
+	return err
+}
+
+// withPublished adds the publication's tables to some names.
+func (s *session) withPublished(names []string) []string {
+	names = slices.Clone(names)
+	for _, t := range s.publication.Tables {
+		names = append(names, t.Definition.Name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// examine reads the source's note, and refuses to go on where the options do not allow what that takes. It returns why the stream cannot continue the source, if it cannot.
+func (s *session) examine(ctx context.Context, source client.Source) (_ upstream.Origin, lost string, err error) {
+	if s.note, err = decodeNote(source.Note); err != nil {
+		return upstream.Origin{}, "", err
+	}
+	s.saved = source.Note
+	origin, lost, err := s.server.Identify(ctx, s.note.Origin, max(changes.LSN(max(source.LSN, source.Reach)), s.note.Reach, s.note.Start))
+	if err == nil && lost == "" && s.note.Start != 0 {
+		lost, err = s.slotFault(ctx, changes.LSN(source.LSN))
+	}
+	switch {
+	case err != nil:
+		return origin, "", err
+	case s.note.Slot != "" && s.note.Publication != s.Publication && !s.Recopy:
+		return origin, "", upstream.Unfit("the source %s follows the publication %q: give that, another --name, or --recopy to copy its tables afresh", s.Name, s.note.Publication)
+	case lost != "" && !s.Recopy:
+		return origin, "", upstream.Unfit("%s, so changes would be missed: pass --recopy to copy the tables afresh", lost)
+	}
+	_, err = s.tablesToDrop(ctx, source.Tables)
+	return origin, lost, err
+}
+
+// slotFault returns why the slot cannot send all that follows a position, if it cannot.
+func (s *session) slotFault(ctx context.Context, position changes.LSN) (string, error) {
+	switch slot, err := s.conn.Slot(ctx, s.note.Slot); {
+	case err != nil:
+		return "", err
+	case !slot.Exists:
+		return fmt.Sprintf("the slot %s is gone", s.note.Slot), nil
+	case slot.Lost:
+		return fmt.Sprintf("PostgreSQL has removed some of the log that the slot %s needs, as max_slot_wal_keep_size allows", s.note.Slot), nil
+	case slot.Confirmed <= max(position, s.note.Start):
+		return "", nil
+	default:
+		return s.slotIsAhead(ctx, slot.Confirmed, position)
+	}
+}
+
+// slotIsAhead asks the cluster again, since another follower may have moved the source and its slot on meanwhile.
+func (s *session) slotIsAhead(ctx context.Context, confirmed, position changes.LSN) (string, error) {
+	source, err := s.client.Source(ctx, s.Name)
+	if err != nil || confirmed <= changes.LSN(source.LSN) {
+		return "", err
+	}
+	return fmt.Sprintf("the slot %s has been advanced or made again: it is at %v, and the source at %v", s.note.Slot, confirmed, max(position, s.note.Start)), nil
+}
+
+// beginAfresh notes a new slot. The old one is dropped only if it is of no use to anyone, as a cluster that was cloned from this one may have advanced it.
+func (s *session) beginAfresh(ctx context.Context, origin upstream.Origin, lost string) error {
+	if lost != "" {
+		s.Notify(lost + ", so the tables are copied afresh")
+	}
+	old, err := s.conn.Slot(ctx, s.note.Slot)
+	switch {
+	case err != nil:
+	case old.Lost:
+		err = s.conn.DropSlot(ctx, s.note.Slot)
+	case s.note.Slot == "" && s.slot != "": // the cluster has erased the note
+		err = s.conn.DropSlot(ctx, s.slot)
+	case old.Exists:
+		s.Notify(fmt.Sprintf("unless another cluster needs the old slot, run SELECT pg_drop_replication_slot('%s')", s.note.Slot))
+	}
+	if err != nil {
+		return err
+	}
+	// With a slot that is merely new, positions still rise, and exports can go on using the last instant.
+	source := s.follower.Source()
+	_, diverged, err := s.server.Identify(ctx, s.note.Origin, changes.LSN(max(source.LSN, source.Reach)))
+	if err == nil && (diverged != "" || s.note.Slot == "") {
+		_, err = s.follower.Restart(ctx)
+	}
+	if err == nil {
+		s.note = &note{Format: noteFormat, Origin: origin, Publication: s.Publication, Slot: upstream.NewSlotName(s.Name), Tables: map[string]*tableNote{}}
+	}
+	return err
+}
+
+func (s *session) createSlot(ctx context.Context) (err error) {
+	if err = s.save(ctx); err != nil {
+		return err
+	}
+	if err = s.conn.DropSlot(ctx, s.slot); err != nil { // an earlier session may have made it, and not noted where it begins
+		return err
+	}
+	defer s.sayIfSlow("PostgreSQL makes the slot once its open transactions that have written have ended")()
+	if s.note.Start, err = s.conn.CreateSlot(ctx, s.slot); err != nil {
+		return err
+	}
+	return s.save(ctx)
+}
+
+func (s *session) sayIfSlow(reason string) (done func()) {
+	timer := time.AfterFunc(3*time.Second, func() { s.Notify("waiting: " + reason) })
+	return func() { timer.Stop() }
+}
+
+// save stores the note, if it has changed.
+func (s *session) save(ctx context.Context) error {
+	s.noteMu.Lock()
+	defer s.noteMu.Unlock()
+	encoded := s.note.encode()
+	if encoded == s.saved {
+		return nil
+	}
+	err := s.follower.SetNote(ctx, encoded)
+	if err == nil {
+		s.saved = encoded
+	}
+	return err
+}
+
+// leap tells the cluster that the tables are about to get rows that PostgreSQL has by now. It returns the context in which to write them.
+func (s *session) leap(ctx context.Context, reach changes.LSN, now time.Time) (context.Context, error) {
+	source := s.follower.Source()
+	s.note.Reach, s.note.Time = max(s.note.Reach, reach), latest(s.note.Time, now, source.Time)
+	if !source.Due.IsZero() && source.LSN != 0 && source.Due.Before(s.note.Time) {
+		s.Notify(fmt.Sprintf("there will be no snapshot for %s, since the tables are read as they are later than that", source.Due.UTC().Format(time.RFC3339)))
+	}
+	writing, err := s.follower.Leap(ctx, client.LogPosition{LSN: client.LSN(s.note.Reach), Time: s.note.Time})
+	if err != nil {
+		return nil, err
+	}
+	return writing, s.save(ctx)
+}
+
+// copyAgain ends the session, so that the next copies a table of which the stream does not tell enough.
+func (s *session) copyAgain(ctx context.Context, gap *changes.Gap) error {
+	s.note.Tables[gap.Table].Stale = gap.Cause
+	if err := s.save(ctx); err != nil {
+		return err
+	}
+	return errors.Join(errReshaped, gap)
+}
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

@@ -1,0 +1,55 @@
+package upstream
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Probe is what one look at the server has shown. The stream says nothing of changes to tables' definitions, so only this finds them.
+type Probe struct {
+	// Flushed is a position that has every transaction which committed up to Time.
+	Flushed LSN
+	Time    time.Time
+	// Fingerprint is read after Flushed. It changes whenever the publication's description may have, and at some other times.
+	Fingerprint string
+
+	nextXID uint64
+	running []uint64
+}
+
+// Sees reports whether the fingerprint, and every later query, has a committed transaction. The stream can send one a moment before that.
+func (p *Probe) Sees(xid uint32) bool {
+	return int32(xid-uint32(p.nextXID)) < 0 && !slices.ContainsFunc(p.running, func(running uint64) bool { return uint32(running) == xid })
+}
+
+// A commit that does not wait for the disk is flushed within three of the writer's delays.
+const positionQuery = `SELECT flushed::text, CASE WHEN flushed >= inserted THEN statement_timestamp() ELSE statement_timestamp() - 3 * current_setting('wal_writer_delay')::interval END
+	FROM pg_current_wal_insert_lsn() inserted, pg_current_wal_flush_lsn() flushed`
+
+// The fingerprint sums the transactions that last wrote some rows of the catalog, so it also shows a change that was undone. It takes no lock on a user's table.
+const fingerprintQuery = `SELECT pg_snapshot_xmax(s)::text::int8, ARRAY(SELECT pg_snapshot_xip(s)::text::int8),
+	(SELECT count(*) || ' ' || coalesce(sum(hashoidextended(id, hashoidextended(xmin::text::oid, 0))), 0) FROM (
+		SELECT oid, xmin FROM pg_publication
+		UNION ALL SELECT oid, xmin FROM pg_publication_rel
+		UNION ALL SELECT oid, xmin FROM pg_publication_namespace
+		UNION ALL SELECT oid, xmin FROM pg_namespace
+		UNION ALL SELECT oid, xmin FROM pg_enum
+		UNION ALL SELECT oid, xmin FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't'
+		UNION ALL SELECT attrelid, xmin FROM pg_attribute WHERE attrelid = ANY ($1) AND attnum > 0
+		UNION ALL SELECT inhrelid, xmin FROM pg_inherits WHERE inhrelid = ANY ($1)
+		UNION ALL SELECT indexrelid, xmin FROM pg_index WHERE indrelid = ANY ($1)) AS catalog(id, xmin))
+	FROM pg_current_snapshot() s`
+
+// Probe looks at the server. Two fingerprints can be compared only if they are of the same relations.
+func (c *Conn) Probe(ctx context.Context, relations []uint32) (p Probe, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+	defer cancel()
+	var batch pgx.Batch
+	batch.Queue(positionQuery).QueryRow(func(row pgx.Row) error { return row.Scan(&p.Flushed, &p.Time) })
+	batch.Queue(fingerprintQuery, relations).QueryRow(func(row pgx.Row) error { return row.Scan(&p.nextXID, &p.running, &p.Fingerprint) })
+	err := c.conn.SendBatch(ctx, &batch).Close()
+	return p, err
+}

@@ -1,0 +1,25 @@
+package upstream
+
+import (
+	"testing"
+
+	"github.com/quarrytide/tidemark/internal/rigs/must"
+)
+
+func TestAFollowerIsNeverASynchronousStandby(t *testing.T) {
+	for list, want := range map[string]bool{"": false, "FIRST 1 (a, b)": false, "*": true, "ANY 2 (a, *)": true, `a, "Tidemark Follow"`: true} {
+		must.Equal(t, list, namesStandby(list, "tidemark follow"), want)
+	}
+}
+
+func TestATimelineEndsWhereItsHistorySays(t *testing.T) {
+	const history = "1\t0/3000158\tno recovery target specified\n\n3\t1/A0\tbefore 2027-01-05\n"
+	must.Equal(t, "the ends", []LSN{endOfTimeline(history, 1), endOfTimeline(history, 2), endOfTimeline(history, 3)}, []LSN{0x3000158, 0, 1<<32 | 0xA0})
+}
+
+func TestAProbeSeesAcrossTheWraparound(t *testing.T) {
+	p := Probe{nextXID: 1<<32 + 10, running: []uint64{1<<32 - 2}}
+	for xid, want := range map[uint32]bool{1<<32 - 3: true, 1<<32 - 2: false, 9: true, 10: false} {
+		must.Equal(t, "whether it is seen", p.Sees(xid), want)
+	}
+}

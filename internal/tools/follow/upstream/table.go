@@ -1,0 +1,195 @@
+package upstream
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/quarrytide/tidemark/internal/format/pgcopy"
+	"github.com/quarrytide/tidemark/internal/format/schema"
+	"github.com/quarrytide/tidemark/internal/tools/follow/changes"
+)
+
+const textOID, varcharOID = 25, 1043
+
+// Table is a published table that can be followed.
+type Table struct {
+	OID uint32
+	// Definition has the published columns in PostgreSQL's order.
+	Definition schema.Definition
+	Shape      Shape
+	// Defaulted has the columns that were added with a default.
+	Defaulted   []string
+	Partitioned bool
+	// AlwaysLogged says that PostgreSQL would refuse to make it unlogged, as the publication names it.
+	AlwaysLogged bool
+	// Writer is the transaction that last altered, truncated or rewrote it.
+	Writer uint32
+
+	relation string
+	filter   string
+	holders  map[uint32]string // the names of the relations that hold its rows
+	// order has an expression for each column of the key, which sorts as the cluster does, and operand what makes a like value of a parameter.
+	order, operand []string
+}
+
+// Shape has all on which it depends whether a copy of a table and the stream together give its rows. Followers store it.
+type Shape struct {
+	// Published changes when the table is made again, or enters the publication in another way.
+	Published string
+	Key       []string
+	Columns   []ColumnShape
+	// LastColumn is the highest number that a column has had.
+	LastColumn int
+	// Storage has an entry for each relation that holds rows. That changes when it is truncated, rewritten or attached, of which the stream says little or nothing.
+	Storage map[uint32]string
+}
+
+// ColumnShape identifies a column, and how its values are printed.
+type ColumnShape struct {
+	Name   string
+	Number int
+	Type   string
+	Writer uint32            // the transaction that last altered it
+	Labels map[uint32]string `json:",omitempty"` // of an enum
+}
+
+// Equal reports whether nothing has changed.
+func (s Shape) Equal(o Shape) bool {
+	same := func(a, b ColumnShape) bool { return a.Continues(b) && b.Continues(a) && a.Writer == b.Writer }
+	return s.Published == o.Published && slices.Equal(s.Key, o.Key) && slices.EqualFunc(s.Columns, o.Columns, same) && maps.Equal(s.Storage, o.Storage)
+}
+
+// Continues reports whether this is an earlier column, and prints that one's values as before.
+func (c ColumnShape) Continues(was ColumnShape) bool {
+	for oid, label := range was.Labels {
+		if c.Labels[oid] != label {
+			return false
+		}
+	}
+	return c.Name == was.Name && c.Number == was.Number && c.Type == was.Type
+}
+
+// Compile returns the table as a decoder takes it.
+func (t *Table) Compile(history changes.History) *changes.Table {
+	compiled, err := changes.NewTable(t.OID, t.Definition, history)
+	if err != nil {
+		panic(err) // newTable has checked it
+	}
+	compiled.Partitions = slices.Collect(maps.Keys(t.holders))
+	return compiled
+}
+
+// newTable returns an error that completes a sentence about the table.
+func newTable(r relationRow, types map[uint32]typeRow, utf8 bool) (*Table, error) {
+	key, err := r.key()
+	if err != nil {
+		return nil, err
+	} else if r.Secured {
+		return nil, errors.New("has row security, which would hide rows from this role: give the role BYPASSRLS")
+	}
+	t := &Table{
+		OID: r.OID, Definition: schema.Definition{Name: r.Name, PrimaryKey: key}, relation: quoteName(r.Schema, r.Name), filter: r.Filter,
+		Partitioned: r.Partitioned, AlwaysLogged: r.Named, Writer: r.Writer,
+		Shape:   Shape{Published: fmt.Sprint(r.OID, " ", r.Entries), Key: key, LastColumn: r.LastColumn, Storage: map[uint32]string{}},
+		holders: map[uint32]string{}, order: make([]string, len(key)), operand: make([]string, len(key)),
+	}
+	for _, h := range r.Holders {
+		t.Defaulted = append(t.Defaulted, h.Defaulted...)
+		if !r.Partitioned || h.OID != r.OID {
+			t.Shape.Storage[h.OID], t.holders[h.OID] = h.Storage, quoteName(h.Schema, h.Name)
+		}
+	}
+	for _, c := range r.Columns {
+		// Before PostgreSQL 18 no generated column is sent, though some releases list it as published.
+		switch published := slices.Contains(r.Published, c.Name) && (!c.Generated || r.SendsGenerated); {
+		case published:
+			err = t.addColumn(c, types, utf8)
+		case slices.Contains(key, c.Name):
+			err = fmt.Errorf("has the key column %s, which is not published: add it to the publication's list of columns", quoteName(c.Name))
+		case !r.Listed:
+			err = fmt.Errorf("has the generated column %s, which PostgreSQL does not send: publish the table with a list of its other columns, "+
+				"or from PostgreSQL 18 on set publish_generated_columns", quoteName(c.Name))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if _, err = schema.Compile(t.Definition); err != nil {
+		return nil, fmt.Errorf("cannot be held (%s): change that, or leave the table out of the publication", err.Error())
+	}
+	return t, nil
+}
+
+// key returns columns that identify a row at every moment, and that each update and delete sends.
+func (r *relationRow) key() ([]string, error) {
+	own, key := r.Holders[0], r.Primary
+	if own.Identity == "i" && (key == nil || r.Deferrable || !containsAll(own.IdentityKey, key)) {
+		key = own.IdentityKey
+	} else if r.Deferrable {
+		return nil, errors.New("has a deferrable primary key, so two rows may share a key for a while: make it NOT DEFERRABLE, or set REPLICA IDENTITY USING INDEX")
+	}
+	if len(key) == 0 {
+		return nil, errors.New("has no primary key: add one, set REPLICA IDENTITY USING INDEX, or leave the table out of the publication")
+	}
+	for _, h := range r.Holders {
+		switch name := quoteName(h.Schema, h.Name); {
+		case !h.Logged:
+			return nil, fmt.Errorf("has rows in %s, which is unlogged or foreign, so that its changes are not sent: set it LOGGED, or detach it", name)
+		case h.Identity != "f" && !containsAll(h.IdentityKey, key):
+			return nil, fmt.Errorf("has a replica identity without its key (%s): run ALTER TABLE %s REPLICA IDENTITY DEFAULT", strings.Join(key, ", "), name)
+		}
+	}
+	return key, nil
+}
+
+func containsAll(all, some []string) bool {
+	return !slices.ContainsFunc(some, func(name string) bool { return !slices.Contains(all, name) })
+}
+
+func (t *Table) addColumn(c columnRow, types map[uint32]typeRow, utf8 bool) error {
+	name := quoteName(c.Name)
+	if !c.Readable {
+		return fmt.Errorf("has the column %s, which this role may not read: GRANT SELECT on the table, and USAGE on its schema", name)
+	}
+	own, modifier := types[c.Type], c.Modifier
+	for own.Base != 0 { // a domain
+		own, modifier = types[own.Base], own.Modifier
+	}
+	inner := own
+	for inner.Base != 0 || inner.Element != 0 {
+		inner = types[max(inner.Base, inner.Element)]
+	}
+	if inner.Kind == "c" || inner.OID < 16384 && strings.HasPrefix(inner.Name, "reg") {
+		return fmt.Errorf("has the column %s of type %s, whose text can change without a word in the stream: "+
+			"change its type, or publish the table with a list of its other columns", name, own.Name)
+	}
+	place := slices.Index(t.Definition.PrimaryKey, c.Name)
+	column := pgcopy.ColumnOf(c.Name, pgcopy.OID(own.OID), modifier, place >= 0)
+	shape := ColumnShape{Name: c.Name, Number: c.Number, Writer: c.Writer, Type: pgcopy.TypeName(column), Labels: inner.Labels}
+	isText := own.OID == textOID || own.OID == varcharOID
+	if column.Type == schema.String && !isText {
+		shape.Type = fmt.Sprint(own.OID)
+	}
+	t.Definition.Columns, t.Shape.Columns = append(t.Definition.Columns, column), append(t.Shape.Columns, shape)
+	if place >= 0 {
+		t.order[place], t.operand[place] = orderOf(name, column.Type == schema.String, isText, c.Plain, utf8)
+	}
+	return nil
+}
+
+// orderOf leaves a column as it is where it can, so that its index serves.
+func orderOf(name string, isString, isText, plain, utf8 bool) (order, operand string) {
+	if isString && !isText {
+		name, plain = "format('%s', "+name+")", false // a cast to text would trim or extend some types
+	}
+	switch {
+	case isString && !utf8:
+		return "convert_to(" + name + ", 'UTF8')", "convert_to($%d, 'UTF8')"
+	case isString && !plain:
+		return name + ` COLLATE "C"`, "$%d"
+	}
+	return name, "$%d"
+}
