@@ -2,11 +2,15 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/workqueue"
 )
 
@@ -73,4 +77,30 @@ func TestAnyNumberOfReplicasCanWaitToApply(t *testing.T) {
 			t.Fatalf("got %d in place of %d", got, i)
 		}
 	}
+}
+
+// A sleep in each answer stands for a read of the disk.
+func TestEveryRangeThatANodeLeadsCanWaitForItsDiskAtOnce(t *testing.T) {
+	withRig(t, 1, 1, func(t *testing.T, r *rig) {
+		const ranges, read = 3 * mostFollowerWorkers, tick / 100
+		var leaders []*Replica
+		for i := range ranges {
+			d := base.Descriptor{ID: secondRange + base.RangeID(i), Generation: base.FirstGeneration, Replicas: r.leader("k", 1).Descriptor().Replicas}
+			d.Span = base.Span{Start: base.Key(fmt.Sprintf("z%02d", i)), End: base.Key(fmt.Sprintf("z%02d", i+1))}
+			r.host(1).Bootstrap(d, statemachine.Encode(nil, &d))
+			leaders = append(leaders, r.leader(d.Span.Start, 1))
+		}
+		var reading atomic.Int32
+		readAll := func() int32 {
+			reading.Store(0)
+			for _, leader := range leaders {
+				leader.Propose([]byte("keep a"), false, func([]byte, error) { reading.Add(1); time.Sleep(read) })
+			}
+			time.Sleep(read / 2)
+			defer time.Sleep(ranges * read)
+			return reading.Load()
+		}
+		readAll() // from which the node learns that its workers wait
+		must.Equal(t, "the ranges that are at work at once", readAll(), ranges)
+	})
 }

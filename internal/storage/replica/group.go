@@ -337,6 +337,7 @@ func (g *group) dispatch(m *raftpb.Message, mustSync bool) {
 		if g.needs(base.ReplicaID(m.To)) {
 			k = wire.Needed
 		}
+		g.withholdCommit(m)
 		g.stepper.out.Add(g.rangeID, k, g.stamp(m))
 	case raftpb.MsgPreVote:
 		g.openBallot(ballotOf(g.raft.BasicStatus())) // Raft forgets the answers to its last try, which was for the same term

@@ -24,6 +24,7 @@ func (g *group) share(made []raftpb.Entry) {
 }
 
 // withholdCommit keeps news of a commit from a follower until the leader has applied it, so that the hints arrive first.
+// Otherwise a leader that fell behind would send its followers to their disks too, and they lead other ranges.
 func (g *group) withholdCommit(m *raftpb.Message) {
 	if g.appliedIndex >= g.readBarrier.structural && m.Commit <= g.appliedIndex+closeEnough {
 		m.Commit = min(m.Commit, g.appliedIndex)

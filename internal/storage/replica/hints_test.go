@@ -33,28 +33,51 @@ func withColdRow(t *testing.T, test func(t *testing.T, r *rig, leader *Replica))
 }
 
 // The hints are forged on their way, so that a follower's value shows where it came from.
+func forgeHints(r *rig) {
+	r.lose(func(_, _ base.NodeID, m *wire.Message) bool {
+		for i := range m.Entries {
+			if value, ok := wire.HintedValue(m.Entries[i].Data, "ck"); m.Kind == wire.Hints && ok {
+				copy(value, "OLD")
+			}
+		}
+		return false
+	})
+}
+
+func wantFollowersToUseTheHint(t *testing.T, r *rig, leader *Replica) {
+	t.Helper()
+	time.Sleep(time.Second)
+	for id := range base.NodeID(3) {
+		want := "OLD+"
+		if id+1 == leader.host.Node {
+			want = "old+"
+		}
+		must.Equal(t, "k", value(r.host(id+1).Holding("k"), "k"), want)
+	}
+}
+
 func TestFollowersUseTheLeadersRowEvenWhileAppendsStream(t *testing.T) {
 	withColdRow(t, func(t *testing.T, r *rig, leader *Replica) {
-		r.lose(func(_, _ base.NodeID, m *wire.Message) bool {
-			for i := range m.Entries {
-				if value, ok := wire.HintedValue(m.Entries[i].Data, "ck"); m.Kind == wire.Hints && ok {
-					copy(value, "OLD")
-				}
-			}
-			return false
-		})
+		forgeHints(r)
 		submit(leader, "k +")
 		for range 50 {
 			submit(leader, "p .")
 		}
-		time.Sleep(time.Second)
-		for id := range base.NodeID(3) {
-			want := "OLD+"
-			if id+1 == leader.host.Node {
-				want = "old+"
-			}
-			must.Equal(t, "k", value(r.host(id+1).Holding("k"), "k"), want)
-		}
+		wantFollowersToUseTheHint(t, r, leader)
+	})
+}
+
+func TestFollowersWaitForTheRowsOfALeaderThatIsSlowToApply(t *testing.T) {
+	withColdRow(t, func(t *testing.T, r *rig, leader *Replica) {
+		forgeHints(r)
+		synctest.Wait()
+		leader.inboxMu.Lock()
+		leader.scheduled = true // so no worker comes
+		leader.inboxMu.Unlock()
+		submit(leader, "k +")
+		time.Sleep(2 * time.Second)
+		leader.awaitWorker()
+		wantFollowersToUseTheHint(t, r, leader)
 	})
 }
 

@@ -21,7 +21,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -139,33 +138,34 @@ type Host struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	steps           *workqueue.Queue[func()] // run by the Raft goroutine
-	raft            stepper                  // owned by the Raft goroutine
-	writer          *logwriter.Writer[*group]
-	retention       *retention.Keeper
-	toApply         *workqueue.Shared[*Replica]
-	proposals       atomic.Uint64                      // the last proposal id
-	sendSlots       *snapshot.Slots                    // for snapshots of tables' ranges
-	urgentSlots     *snapshot.Slots                    // for those that a range's writes are waiting for
-	metaSlots       *snapshot.Slots                    // for those of the meta group, which the whole cluster may be waiting for
-	resendTurn      chan struct{}                      // held while reading old entries for a follower
-	resendRooms     map[resendLine]*semaphore.Weighted // owned by the Raft goroutine
-	backlogTurns    chan struct{}                      // one is held while applying a follower's backlog
-	hugeTurns       chan struct{}                      // likewise, while applying a huge command
-	mendTurn        chan struct{}                      // held while a patch is in memory
-	unmended        atomic.Pointer[[]base.RangeID]
-	mendedAt        record.Indexes // the entry to which each range was last mended; guarded by mendTurn
-	mendingSoon     sync.Map       // the ranges for which [Replica.mendSoon] is at work
-	repairsUnderWay atomic.Int32   // snapshots for those, at either end
-	sent            sentSnapshots
-	feed            atomic.Pointer[observer.Feed] // nil on a storage node
-	effects         stretches.Keeper
-	stateBytes      atomic.Uint64                    // saved since the start
-	seeding         sync.Mutex                       // held while sending an observer its snapshot
-	leaving         atomic.Bool                      // the node is shutting down or damaged, and wants no leadership
-	full            atomic.Pointer[[]base.NodeID]    // see [Host.SetFull]
-	stateless       atomic.Pointer[[]base.RangeID]   // see [Host.Stateless]
-	lastExpulsions  atomic.Pointer[[]base.Expulsion] // the last that [Host.SetExpulsions] was given
+	steps            *workqueue.Queue[func()] // run by the Raft goroutine
+	raft             stepper                  // owned by the Raft goroutine
+	writer           *logwriter.Writer[*group]
+	retention        *retention.Keeper
+	leadersToApply   *workqueue.Shared[*Replica]
+	followersToApply *workqueue.Shared[*Replica]
+	proposals        atomic.Uint64                      // the last proposal id
+	sendSlots        *snapshot.Slots                    // for snapshots of tables' ranges
+	urgentSlots      *snapshot.Slots                    // for those that a range's writes are waiting for
+	metaSlots        *snapshot.Slots                    // for those of the meta group, which the whole cluster may be waiting for
+	resendTurn       chan struct{}                      // held while reading old entries for a follower
+	resendRooms      map[resendLine]*semaphore.Weighted // owned by the Raft goroutine
+	backlogTurns     chan struct{}                      // one is held while applying a follower's backlog
+	hugeTurns        chan struct{}                      // likewise, while applying a huge command
+	mendTurn         chan struct{}                      // held while a patch is in memory
+	unmended         atomic.Pointer[[]base.RangeID]
+	mendedAt         record.Indexes // the entry to which each range was last mended; guarded by mendTurn
+	mendingSoon      sync.Map       // the ranges for which [Replica.mendSoon] is at work
+	repairsUnderWay  atomic.Int32   // snapshots for those, at either end
+	sent             sentSnapshots
+	feed             atomic.Pointer[observer.Feed] // nil on a storage node
+	effects          stretches.Keeper
+	stateBytes       atomic.Uint64                    // saved since the start
+	seeding          sync.Mutex                       // held while sending an observer its snapshot
+	leaving          atomic.Bool                      // the node is shutting down or damaged, and wants no leadership
+	full             atomic.Pointer[[]base.NodeID]    // see [Host.SetFull]
+	stateless        atomic.Pointer[[]base.RangeID]   // see [Host.Stateless]
+	lastExpulsions   atomic.Pointer[[]base.Expulsion] // the last that [Host.SetExpulsions] was given
 	// droppedKeys says that the host may have given up some keys without a flush, so a crash could bring back their records or their replica.
 	// Only damage leads to that: a split leaves every key with a replica, and a removal flushes.
 	droppedKeys atomic.Bool
@@ -184,20 +184,21 @@ type Host struct {
 // Start brings up the replicas that the store holds.
 func Start(cfg Config) (*Host, error) {
 	h := &Host{
-		Config:       cfg,
-		sender:       wire.Sender{Node: cfg.Node, Seq: cfg.Log.Seq},
-		started:      cfg.Clock(),
-		steps:        workqueue.New[func()](),
-		toApply:      workqueue.NewShared[*Replica](),
-		sendSlots:    snapshot.NewSlots(),
-		urgentSlots:  snapshot.NewSlots(),
-		metaSlots:    snapshot.NewSlots(),
-		resendTurn:   make(chan struct{}, 1),
-		resendRooms:  map[resendLine]*semaphore.Weighted{},
-		mendTurn:     make(chan struct{}, 1),
-		effects:      stretches.Keeper{MostBytes: cfg.Memory.Count(keptEffectsBytes)},
-		mendedAt:     record.Indexes{},
-		backlogTurns: make(chan struct{}, backlogWorkers()), hugeTurns: make(chan struct{}, cfg.Memory.Count(machinestore.HugeTurns)),
+		Config:           cfg,
+		sender:           wire.Sender{Node: cfg.Node, Seq: cfg.Log.Seq},
+		started:          cfg.Clock(),
+		steps:            workqueue.New[func()](),
+		leadersToApply:   workqueue.NewShared[*Replica](),
+		followersToApply: workqueue.NewShared[*Replica](),
+		sendSlots:        snapshot.NewSlots(),
+		urgentSlots:      snapshot.NewSlots(),
+		metaSlots:        snapshot.NewSlots(),
+		resendTurn:       make(chan struct{}, 1),
+		resendRooms:      map[resendLine]*semaphore.Weighted{},
+		mendTurn:         make(chan struct{}, 1),
+		effects:          stretches.Keeper{MostBytes: cfg.Memory.Count(keptEffectsBytes)},
+		mendedAt:         record.Indexes{},
+		backlogTurns:     make(chan struct{}, backlogWorkers()), hugeTurns: make(chan struct{}, cfg.Memory.Count(machinestore.HugeTurns)),
 		byID: map[base.RangeID]*Replica{},
 	}
 	var err error
@@ -212,9 +213,7 @@ func Start(cfg Config) (*Host, error) {
 
 	h.running.Go(h.raft.run)
 	h.running.Go(h.writer.Run)
-	for range min(2*runtime.GOMAXPROCS(0), 16) {
-		h.running.Go(h.applyLoop)
-	}
+	h.startWorkers()
 	if err := h.load(); err != nil {
 		h.Close()
 		return nil, err

@@ -27,7 +27,7 @@ func TestAFollowerLeavesAHugeEntryInItsLogUntilItsTurn(t *testing.T) {
 		held := wire.DataBytes(follower.committed)
 		follower.inboxMu.Unlock()
 		must.Equal(t, "it holds only a few bytes", 0 < held && held < 100, true)
-		follower.host.toApply.Push(follower)
+		follower.awaitWorker()
 		r.await("it has applied both", func() bool { return value(follower, "k") == long+"y" })
 	})
 }

@@ -127,7 +127,8 @@ func (s *stepper) round(withTick bool) {
 	}
 	s.touched = s.touched[:0]
 	s.holders.endRound(s.now)
-	s.host.toApply.Check()
+	s.host.leadersToApply.Check()
+	s.host.followersToApply.Check()
 	if len(s.appends) > 0 {
 		s.host.writer.Submit(s.appends...)
 		clear(s.appends)

@@ -22,7 +22,10 @@ type Shared[T any] struct {
 	head    int           // the items before it have been taken
 	working int           // consumers that have an item
 	movedAt time.Time     // when one was last taken
-	usual   time.Duration // from then until a consumer comes for the next
+	usual   time.Duration // that a consumer has an item for
+
+	worked    time.Duration // by all consumers together, and not yet put down to an item
+	countedAt time.Time
 }
 
 // NewShared returns an empty queue.
@@ -66,12 +69,14 @@ func (q *Shared[T]) Next(ctx context.Context) (item T, ok bool) {
 
 // pop is told whether its consumer may be back from another item.
 func (q *Shared[T]) pop(back bool) (item T, ok bool) {
-	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	now := time.Now()
+	q.worked, q.countedAt = q.worked+time.Duration(q.working)*now.Sub(q.countedAt), now
 	if back && q.working > 0 {
-		q.working--
-		q.usual += (min(now.Sub(q.movedAt), 4*shortWait) - q.usual) / 8
+		took := min(q.worked, 4*shortWait)
+		q.working, q.worked = q.working-1, min(q.worked-took, time.Duration(q.working-1)*4*shortWait)
+		q.usual += (took - q.usual) / 8
 	}
 	if q.head == len(q.items) {
 		return item, false
