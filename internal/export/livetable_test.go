@@ -354,7 +354,7 @@ func (n *liveNode) Sections(_ context.Context, at layout.Instant) ([]base.Extent
 	return []base.Extent{{Span: base.TableSpan(table), Totals: n.table.view.Load().Pinned(ts, table).Totals}}, nil
 }
 
-func (n *liveNode) Pieces(_ context.Context, ts base.Timestamp, _ base.Span) ([]base.Extent, error) {
+func (n *liveNode) Pieces(_ context.Context, ts base.Timestamp, _ base.Extent) ([]base.Extent, error) {
 	return n.table.pieces(ts), nil
 }
 

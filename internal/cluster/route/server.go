@@ -134,6 +134,18 @@ func (r *Router) ReadAt(ts base.Timestamp, key base.Key, f func(ranges.Instant, 
 	return read != nil && read()
 }
 
+// OwnPieces is [Router.Pieces] by this node's replica alone, which may be an observer. It reports false unless that has pieces that add up to the section.
+func (r *Router) OwnPieces(ts base.Timestamp, section base.Extent) (pieces []base.Extent, ok bool) {
+	found := r.ReadAt(ts, section.Span.Start, func(instant ranges.Instant, view statemachine.Scanner) {
+		pieces = instant.Pieces(view, base.Span{Start: section.Span.Start, End: min(section.Span.End, instant.Span.End)})
+	})
+	var sum base.Totals
+	for _, p := range pieces {
+		sum.Add(p.Totals)
+	}
+	return pieces, found && sum == section.Totals && base.Tile(pieces, section.Span)
+}
+
 func (r *Router) servePieces(req *request) ([]byte, error) {
 	var p pieces
 	if _, err := p.UnmarshalMsg(req.Body); err != nil {

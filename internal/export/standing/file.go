@@ -18,10 +18,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/format/patch"
@@ -76,12 +74,7 @@ func (h *Header) stretch(p part) patch.Stretch {
 }
 
 // read appends the frames in some stretches of a part, and checks them.
-func (f *File) read(dst piece.Frames, p part, stretches patch.Layout) (piece.Frames, error) {
-	file, err := os.OpenFile(f.path, os.O_RDONLY|syscall.O_NONBLOCK, 0) // which means nothing for a file, but spares the runtime four calls
-	if err != nil {
-		return dst, err
-	}
-	defer file.Close()
+func (f *File) read(file io.ReaderAt, dst piece.Frames, p part, stretches patch.Layout) (piece.Frames, error) {
 	had := len(dst)
 	dst = slices.Grow(dst, int(stretches.Len()))
 	for _, s := range stretches {
@@ -92,16 +85,6 @@ func (f *File) read(dst piece.Frames, p part, stretches patch.Layout) (piece.Fra
 		}
 	}
 	return dst, dst[had:].Check(dst[had:].PlainLen())
-}
-
-// readWhole returns what a part of one frame holds, which it reads into room.
-func (f *File) readWhole(room *piece.Frames, p part) (_ []byte, err error) {
-	s := f.stretch(p)
-	if *room, err = f.read((*room)[:0], p, patch.Layout{{End: s.End - s.Start}}); err != nil || len(*room) == 0 {
-		return nil, err
-	}
-	held, _, _ := room.Cut()
-	return held, nil
 }
 
 // readHeader returns the header of a file that has so many bytes.

@@ -40,6 +40,7 @@ type Files struct {
 	dir         string
 	log         *slog.Logger
 	directories *lru.Cache[directoryID, sorted.Directory]
+	opened      *lru.Cache[*File, *os.File]
 
 	mu           sync.RWMutex
 	kinds        map[Kind][]*File // in key order, and none overlaps another
@@ -63,8 +64,12 @@ func Open(dir string, scale memory.Scale, log *slog.Logger) (*Files, error) {
 	if err != nil {
 		return nil, err
 	}
+	opened, err := newOpened()
+	if err != nil {
+		return nil, err
+	}
 	s := &Files{
-		dir: dir, log: log, directories: directories, kinds: map[Kind][]*File{}, logs: map[*Log]bool{}, limit: math.MaxInt64,
+		dir: dir, log: log, directories: directories, opened: opened, kinds: map[Kind][]*File{}, logs: map[*Log]bool{}, limit: math.MaxInt64,
 		mostHeld: max(scale.Bytes(mostHeld), leastHeld), crowded: make(chan struct{}, 1),
 	}
 	entries, err := os.ReadDir(dir)
@@ -214,6 +219,7 @@ func (s *Files) Remove(f *File) { s.Retain(func(other *File) bool { return other
 func (s *Files) unlink(files []*File) {
 	for _, f := range files {
 		f.removed.Store(true)
+		s.opened.Remove(f)
 		f.Log().End()
 		if err := os.Remove(f.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			s.log.Warn("could not remove a file of the standing copy", "error", err)
@@ -248,7 +254,7 @@ func (s *Files) Bins(f *File, q Query) (piece.Frames, error) {
 	}
 	directory, known := s.directories.Get(id)
 	if !known {
-		encoded, err := f.readWhole(new(piece.Frames), id.part)
+		encoded, err := s.readWhole(f, new(piece.Frames), id.part)
 		if err != nil {
 			return nil, s.Discard(f, err)
 		}
@@ -259,7 +265,7 @@ func (s *Files) Bins(f *File, q Query) (piece.Frames, error) {
 	if len(chosen) == 0 {
 		return nil, nil
 	}
-	frames, err := f.read(piece.SpareBins.Grow(nil, chosen.Len()), bins, chosen)
+	frames, err := s.read(f, piece.SpareBins.Grow(nil, chosen.Len()), bins, chosen)
 	if err != nil {
 		return nil, s.Discard(f, err)
 	}

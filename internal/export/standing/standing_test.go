@@ -216,3 +216,18 @@ func FuzzReadHeader(f *testing.F) {
 		}
 	})
 }
+
+func TestAFileIsOpenedOnceAndClosedWhenItIsRemoved(t *testing.T) {
+	s, p := open(t.TempDir()), planOf(where("tenant"))
+	must.Do(add(s, p, 0, 100))
+	f, all := s.Overlapping(p.Kind, base.TableSpan(1))[0], Query{SortKeys: sorted.AllKeys, To: math.MaxInt64}
+	want := must.Get(s.Bins(f, all))
+	kept, _ := s.opened.Peek(f)
+	must.Do(kept.Close()) // as if it had been evicted during a read
+	must.Equal(t, "its bins", must.Get(s.Bins(f, all)), want)
+	s.CloseIdle()
+	must.Get(s.Bins(f, all))
+	must.Equal(t, "open files", s.opened.Len(), 1)
+	s.Remove(f)
+	must.Equal(t, "open files once it is removed", s.opened.Len(), 0)
+}

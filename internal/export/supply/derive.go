@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -35,6 +36,9 @@ type measurementID struct {
 // A small slice has a few kilobytes in each, which take far less time than a request does.
 const FurtherBytes = 2 << 20
 
+// furtherTime is how long an answer may have taken, and still wait for a further section to be sorted. That is mostly quicker than another request, which would list all further sections again.
+const furtherTime = 500 * time.Millisecond
+
 // indexedRanks is how many ranks earlier a slice is measured from an index. All slices together then take about as long as the fold that they share, so it is as early as that.
 const indexedRanks = 10
 
@@ -44,6 +48,7 @@ var errNotSorted = errors.New("the section has yet to be sorted")
 func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffer) (piece.Result, error) {
 	var at desk // which is kept from batch to batch, since a small slice's turns are far shorter than its waits
 	defer at.leave()
+	began := time.Now()
 	res, err := s.deriveIn(ctx, req, &at, true, b)
 	for errors.Is(err, standing.ErrGone) { // its rows now make other batches
 		b.Rows = b.Rows[:0]
@@ -59,6 +64,11 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 		req.Span = req.Further[len(res.Further)]
 		req.From = req.Span.Start
 		last, _ = s.deriveIn(ctx, req, &at, false, b)
+		if last.End == "" && time.Since(began) < furtherTime {
+			b.Rows = b.Rows[:had]
+			at.leave()
+			last, _ = s.deriveIn(ctx, req, &at, true, b)
+		}
 		if last.End == req.Span.End {
 			res.Further = append(res.Further, piece.Further{RowSize: len(b.Rows) - had, Measured: last.Measured})
 		} else {

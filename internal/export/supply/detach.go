@@ -72,6 +72,7 @@ func (s *Supplier) logPanic(err error) {
 // Close empties the caches, and ends the work that has outlasted its callers.
 func (s *Supplier) Close() {
 	s.closed.Store(true)
+	s.standing.CloseIdle()
 	for _, c := range s.Caches() {
 		c.Close()
 	}

@@ -29,7 +29,7 @@ func (l listing) Pieces(ctx context.Context, at layout.Instant, section base.Ext
 	if section.Totals.Rows == 0 { // its ranges may have been retired
 		return []base.Extent{section}, nil
 	}
-	extents, err := l.source.Pieces(ctx, at.TS, section.Span)
+	extents, err := l.source.Pieces(ctx, at.TS, section)
 	for i := 0; i < len(extents) && err == nil; i++ {
 		var parts []base.Extent
 		parts, err = l.Divide(ctx, at.TS, extents[i])

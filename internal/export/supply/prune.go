@@ -91,6 +91,9 @@ func (s *Supplier) Prune(v *meta.View, now time.Time) {
 	s.noteConditions(v)
 	s.layouts.Retain(v)
 	s.pruneStanding(v)
+	if len(d) == 0 {
+		s.standing.CloseIdle()
+	}
 	s.cache.Retain(func(is cache.Info) bool {
 		if is.Piece.Recipe != "" || is.Piece.SortedBy != "" { // no other instant builds on it
 			return named[is.TS] || now.Sub(is.Used) < lingerFor || d.needs(is.Piece, is.TS, is.TS+1)

@@ -55,7 +55,7 @@ type Source interface {
 	// Sections is that of a [layout.Source].
 	Sections(ctx context.Context, at layout.Instant) ([]base.Extent, error)
 	// Pieces returns the extents that tile a section of a table, as its replicas list them.
-	Pieces(ctx context.Context, ts base.Timestamp, section base.Span) ([]base.Extent, error)
+	Pieces(ctx context.Context, ts base.Timestamp, section base.Extent) ([]base.Extent, error)
 }
 
 // Config is what a [Supplier] is built from.

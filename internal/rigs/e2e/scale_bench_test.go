@@ -30,15 +30,15 @@ type crowd struct {
 }
 
 // BenchmarkScale reports what the number of nodes and of ranges costs, apart from any data.
-// It runs only if TIDEMARK_SCALE gives the two, as in 256x20000. Run it with -benchtime 1x.
+// It runs only if TIDEMARK_SCALE gives the two, as in 256x20000, and perhaps a number of export nodes too, as in 24x64000+6. Run it with -benchtime 1x.
 func BenchmarkScale(b *testing.B) {
-	var nodes, ranges int
-	if _, err := fmt.Sscanf(os.Getenv("TIDEMARK_SCALE"), "%dx%d", &nodes, &ranges); err != nil {
+	var nodes, ranges, exportNodes int
+	if given, _ := fmt.Sscanf(os.Getenv("TIDEMARK_SCALE"), "%dx%d+%d", &nodes, &ranges, &exportNodes); given < 2 {
 		b.Skip("set TIDEMARK_SCALE to NODESxRANGES")
 	}
 	b.Setenv("GOMAXPROCS", "4") // for the nodes, which would each take the machine for their own
 	c := &crowd{B: b, ranges: ranges}
-	c.timed("start", func() { c.start(nodes) })
+	c.timed("start", func() { c.start(nodes, exportNodes) })
 	c.timed("split", c.split)
 	c.timed("settle", c.settle)
 	c.countPeers()
@@ -51,9 +51,9 @@ func BenchmarkScale(b *testing.B) {
 			_, err := c.client.CreateSnapshot(c.Context(), client.SnapshotRequest{Name: name, Tables: []string{crowdTable}})
 			noError(c, err)
 		})
+		c.timed(fmt.Sprint("size", i+1), func() { c.sizeSlice(name) })
 		c.rest() // so that the next finds every range asleep
 	}
-	c.timed("size", c.sizeSlice)
 	c.cpuDuring("writing", c.write)
 	c.timed("export", c.export)
 	b.ReportMetric(0, "ns/op")
@@ -71,9 +71,9 @@ func (c *crowd) timed(name string, f func()) {
 	c.report(time.Since(began).Seconds(), name+"-s")
 }
 
-func (c *crowd) start(nodes int) {
+func (c *crowd) start(nodes, exportNodes int) {
 	cluster, err := localcluster.Start(c.Context(), localcluster.Config{
-		Binary: binary(c), Dir: c.TempDir(), Nodes: nodes, NodeFlags: []string{"--memory-bytes", "33554432"},
+		Binary: binary(c), Dir: c.TempDir(), Nodes: nodes, ExportNodes: exportNodes, NodeFlags: []string{"--memory-bytes", "33554432"},
 		OnExit: func(n *localcluster.Node, err error) { c.Errorf("node %d exited by itself: %v", n.Number, err) },
 	})
 	noError(c, err)
@@ -203,10 +203,10 @@ func (c *crowd) write() {
 	c.report(1e3*latencies[len(latencies)/2].Seconds(), "write-p50-ms")
 }
 
-// sizeSlice waits until a slice of the first pin has been measured. Every row meets its condition.
-func (c *crowd) sizeSlice() {
+// sizeSlice waits until a slice of a snapshot has been measured. Every row meets its condition.
+func (c *crowd) sizeSlice(snapshot string) {
 	where := []client.Condition{{Column: "revision", Op: "=", Value: []byte("0")}}
-	slice, err := c.client.CreateExport(c.Context(), client.ExportRequest{Table: crowdTable, Snapshot: "pin1", Where: where})
+	slice, err := c.client.CreateExport(c.Context(), client.ExportRequest{Table: crowdTable, Snapshot: snapshot, Where: where})
 	noError(c, err)
 	if slice.Rows != int64(c.ranges) {
 		c.Fatalf("the slice has %d rows, and not %d", slice.Rows, c.ranges)

@@ -77,8 +77,12 @@ func (n *node) SplitTable(ctx context.Context, keys []base.Key) error {
 func (n *node) Ranges(table base.TableID) []meta.Range { return n.member.Load().router.Ranges(table) }
 
 // Pieces implements [export.Source].
-func (n *node) Pieces(ctx context.Context, ts base.Timestamp, section base.Span) ([]base.Extent, error) {
-	return n.member.Load().router.Pieces(ctx, ts, section)
+func (n *node) Pieces(ctx context.Context, ts base.Timestamp, section base.Extent) ([]base.Extent, error) {
+	router := n.member.Load().router
+	if pieces, ok := router.OwnPieces(ts, section); ok {
+		return pieces, nil
+	}
+	return router.Pieces(ctx, ts, section.Span)
 }
 
 // BeginPart implements [api.Cluster].
