@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -85,11 +86,11 @@ func (g *group) proposeGathered() {
 		}
 		return
 	}
-	term := g.raft.BasicStatus().Term
+	term, now := g.raft.BasicStatus().Term, time.Now()
 	g.inboxMu.Lock()
 	defer g.inboxMu.Unlock()
 	for i, done := range dones {
-		g.pending[binary.BigEndian.Uint64(entries[i].Data)] = proposal{term, g.stepper.now, done}
+		g.pending[binary.BigEndian.Uint64(entries[i].Data)] = proposal{term, now, done}
 	}
 }
 
