@@ -114,8 +114,8 @@ func (m *Machine) vetWrite(w *SourceWrite) *base.Error {
 		return f.outOfTurn(w.Turn.Step)
 	case w.Whole == nil:
 		return nil
-	case w.Whole.Precedes(f.Position) || w.Whole.Precedes(f.Reach):
-		far := further(f.Position, f.Reach)
+	case w.Whole.Precedes(f.Position) || w.Whole.LSN < f.Reach.LSN:
+		far := base.Position{LSN: max(f.Position.LSN, f.Reach.LSN), Time: f.Position.Time}
 		return base.Errorf(base.OutOfTurn, "source %q cannot be whole at %s, since its tables may have writes up to %s", f.Name, w.Whole.Header(), far.Header())
 	default:
 		return m.vetTime(f, w.Whole.Time)

@@ -23,6 +23,7 @@ func Report(out io.Writer, v history.Verdict) {
 	fmt.Fprintf(out, "several rows  %d pages and reads\n", v.Views)
 	fmt.Fprintf(out, "admin changes %d, and %d of columns\n", v.Changes, v.ColumnChanges)
 	fmt.Fprintf(out, "exports       %d, in %d parts of %d MB together; %d answers of 410\n", v.Exports, v.Fetches, v.FetchedBytes/1e6, v.Refusals)
+	fmt.Fprintf(out, "a source      %d instants\n", v.SourceInstants)
 	fmt.Fprintf(out, "Go clients    %d writes to streams, %d requests for a base\n", v.StreamWrites, v.BaseRequests)
 	fmt.Fprintf(out, "pull command  %d copies, %d of them resumed after a kill\n", v.CommandCopies, v.CommandResumes)
 	if v.Unjudged > 0 {

@@ -127,7 +127,7 @@ func (w *workload) run(ctx context.Context, during func()) error {
 		clients = append(clients, w.commandPartner)
 	}
 	clients = append(clients, w.appender, w.ledgerPartner)
-	clients = append(slices.Concat(clients, w.admins(), w.keepViewing(), changing), w.historyPartner, w.purger)
+	clients = append(slices.Concat(clients, w.admins(), w.keepViewing(), changing), w.historyPartner, w.purger, w.followSource)
 	running := w.start(busy, clients)
 	during()
 	stop()

@@ -323,3 +323,22 @@ func TestABackupTakesEachSourceAtItsOwnPosition(t *testing.T) {
 		s.want("an export of a backup that has ended", err, client.SnapshotExpired)
 	})
 }
+
+func TestEveryInstantOfASourceIsWholeInAStorm(t *testing.T) {
+	needLongTests(t)
+	for seed := *firstSeed; seed < *firstSeed+*lives; seed++ {
+		outcome := Run(t, Options{Seed: seed, Storage: 4, Export: 1}, func(c *Cluster) {
+			c.Clients.FollowSource()
+			for range 4 {
+				c.Storm(6, c.Machines())
+				c.Mend()
+				c.AwaitWhole()
+				time.Sleep(20 * time.Second)
+			}
+		})
+		t.Logf("seed %d checked %d instants", seed, outcome.SourceInstants)
+		if outcome.SourceInstants < 10 {
+			t.Errorf("only %d instants were checked", outcome.SourceInstants)
+		}
+	}
+}

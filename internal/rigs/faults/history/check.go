@@ -28,6 +28,7 @@ const (
 	Expiry         Promise = "an export ends in time, and for ever"
 	Unharmed       Promise = "no write or pin waits for an export node"
 	ExactPurge     Promise = "a purge deletes just the rows that match, for good"
+	WholeSource    Promise = "every instant of a source is a state that it had"
 	Healing        Promise = "the cluster heals"
 	Cleanup        Promise = "cleanup takes under 60 s"
 )
@@ -42,6 +43,7 @@ type Verdict struct {
 	Unjudged                      int // answers that differ from the replay, but may show a transaction that was never settled
 	Changes                       int // by admins
 	ColumnChanges                 int
+	SourceInstants                int
 	Exports, Fetches, Refusals    int // Refusals are 410s
 	FetchedBytes                  int64
 	CommandCopies, CommandResumes int // files from the pull command; those of them that it resumed
@@ -140,6 +142,8 @@ func (c *checker) file(e Event) {
 		c.Faults = append(c.Faults, *e.Fault)
 	case e.CommandExpiry != nil:
 		c.expired = append(c.expired, *e.CommandExpiry)
+	case e.SourceAt != 0:
+		c.SourceInstants++
 	case e.Cleanup != nil:
 		c.CleanupTime = e.Cleanup.Length()
 	case e.Traffic != nil:

@@ -185,7 +185,8 @@ type Event struct {
 	Traffic   *Traffic     `json:",omitempty"`
 	Complaint *Complaint   `json:",omitempty"`
 
-	CommandExpiry *Call `json:",omitempty"` // the pull command said that its export had ended; Message has all that it wrote
+	CommandExpiry *Call  `json:",omitempty"` // the pull command said that its export had ended; Message has all that it wrote
+	SourceAt      uint64 `json:",omitempty"` // exports of a source at this position have been checked
 }
 
 // Recorder writes events to a file, as JSON lines. Its methods may be called concurrently.
