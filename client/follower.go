@@ -270,7 +270,11 @@ func (f *Follower) take(ctx context.Context, step FollowerStep) error {
 
 func (f *Follower) ask(ctx context.Context, step FollowerStep) (Source, error) {
 	step.Follower = f.id
-	return exchange[Source](ctx, f.client, call{method: http.MethodPost, path: sourcePath(f.name) + "/steps", effect: idempotent}, step)
+	take := call{method: http.MethodPost, path: sourcePath(f.name) + "/steps", effect: idempotent}
+	if step.Action == "refresh" || step.Action == "resume" { // so a follower that has been deposed hears that, whatever became of an earlier attempt
+		take.effect = harmless
+	}
+	return exchange[Source](ctx, f.client, take, step)
 }
 
 func (f *Follower) note(step uint64, change func(*Source)) {

@@ -48,12 +48,18 @@ type Source struct {
 	ETag string `json:"etag"` // no other source will have it
 }
 
-// SourceRelease is the body of a request to release a source, and its answer.
-type SourceRelease struct {
-	// Force, in the request, does not wait for the follower.
+// ReleaseRequest says how to release a source.
+type ReleaseRequest struct {
+	// Force does not wait for the follower, but the tables must be whole.
 	Force bool `json:"force,omitempty"`
-	// Renew only keeps a request standing, and begins none.
+	// AsIs does not wait either, and takes the tables even with a part of a transaction or of a copy. It is for a source that is lost.
+	AsIs bool `json:"as_is,omitempty"`
+	// Renew only keeps a request standing, and begins none. [Client.ReleaseSource] sets it.
 	Renew bool `json:"renew,omitempty"`
+}
+
+// SourceRelease is the answer to a [ReleaseRequest].
+type SourceRelease struct {
 	// Released says that the tables are ordinary ones. Either way, Source is where they stand.
 	Released bool    `json:"released,omitempty"`
 	Source   *Source `json:"source,omitempty"`
@@ -76,9 +82,9 @@ func (c *Client) Source(ctx context.Context, name string) (Source, error) {
 }
 
 // ReleaseSource makes a source's tables ordinary ones, for good, and returns where they stand. It waits until the follower has caught up with
-// all that had committed before the call. If ctx ends first, the request lapses within ten seconds. With force it does not wait, but the tables must be whole.
-func (c *Client) ReleaseSource(ctx context.Context, name string, force bool) (Source, error) {
-	for req := (SourceRelease{Force: force}); ; {
+// all that had committed before the call. If ctx ends first, the request lapses within ten seconds.
+func (c *Client) ReleaseSource(ctx context.Context, name string, req ReleaseRequest) (Source, error) {
+	for {
 		answer, err := exchange[SourceRelease](ctx, c, call{method: http.MethodPost, path: sourcePath(name) + "/release", effect: idempotent, admin: !req.Renew}, req)
 		if err != nil {
 			return Source{}, err

@@ -1223,6 +1223,7 @@ paths:
               additionalProperties: false
               properties:
                 force: {type: boolean, description: Do not wait for the follower. The tables must be whole.}
+                as_is: {type: boolean, description: "Do not wait, and take the tables even with a part of a transaction or of a copy."}
                 renew: {type: boolean}
       responses:
         "200":

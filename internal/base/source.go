@@ -49,7 +49,7 @@ func (p Position) Header() string {
 
 // Check refuses a position that no source has.
 func (p Position) Check() error {
-	if p.LSN == 0 || p.Time.Year() < 1970 || p.Time.Year() > 9999 {
+	if p.LSN == 0 || p.Time.UTC().Year() < 1970 || p.Time.UTC().Year() > 9999 {
 		return Errorf(BadRequest, "a position needs an LSN above 0/0, and a time from 1970 to 9999")
 	}
 	return nil

@@ -3977,16 +3977,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.ReleaseSource == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 3
-				// string "Name"
-				o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-				o = msgp.AppendString(o, z.ReleaseSource.Name)
-				// string "Force"
-				o = append(o, 0xa5, 0x46, 0x6f, 0x72, 0x63, 0x65)
-				o = msgp.AppendBool(o, z.ReleaseSource.Force)
-				// string "Renew"
-				o = append(o, 0xa5, 0x52, 0x65, 0x6e, 0x65, 0x77)
-				o = msgp.AppendBool(o, z.ReleaseSource.Renew)
+				o, err = z.ReleaseSource.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ReleaseSource")
+					return
+				}
 			}
 		}
 		if (zb0001Mask[1] & 0x8000) == 0 { // if not omitted
@@ -5441,45 +5436,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.ReleaseSource == nil {
 					z.ReleaseSource = new(ReleaseSource)
 				}
-				var zb0031 uint32
-				zb0031, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.ReleaseSource.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ReleaseSource")
 					return
-				}
-				for zb0031 > 0 {
-					zb0031--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "ReleaseSource")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Name":
-						z.ReleaseSource.Name, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "ReleaseSource", "Name")
-							return
-						}
-					case "Force":
-						z.ReleaseSource.Force, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "ReleaseSource", "Force")
-							return
-						}
-					case "Renew":
-						z.ReleaseSource.Renew, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "ReleaseSource", "Renew")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "ReleaseSource")
-							return
-						}
-					}
 				}
 			}
 		case "DeleteSource":
@@ -5764,7 +5724,7 @@ func (z *Command) Msgsize() (s int) {
 	if z.ReleaseSource == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.ReleaseSource.Name) + 6 + msgp.BoolSize + 6 + msgp.BoolSize
+		s += z.ReleaseSource.Msgsize()
 	}
 	s += 13 + msgp.StringPrefixSize + len(z.DeleteSource)
 	return
@@ -15605,11 +15565,11 @@ func (z *Recovery) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ReleaseSource) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ReleaseSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Name"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x84, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Force"
 	o = append(o, 0xa5, 0x46, 0x6f, 0x72, 0x63, 0x65)
@@ -15617,6 +15577,9 @@ func (z ReleaseSource) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Renew"
 	o = append(o, 0xa5, 0x52, 0x65, 0x6e, 0x65, 0x77)
 	o = msgp.AppendBool(o, z.Renew)
+	// string "AsIs"
+	o = append(o, 0xa4, 0x41, 0x73, 0x49, 0x73)
+	o = msgp.AppendBool(o, z.AsIs)
 	return
 }
 
@@ -15656,6 +15619,12 @@ func (z *ReleaseSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Renew")
 				return
 			}
+		case "AsIs":
+			z.AsIs, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AsIs")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15669,8 +15638,8 @@ func (z *ReleaseSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ReleaseSource) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 6 + msgp.BoolSize + 6 + msgp.BoolSize
+func (z *ReleaseSource) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 6 + msgp.BoolSize + 6 + msgp.BoolSize + 5 + msgp.BoolSize
 	return
 }
 

@@ -220,7 +220,7 @@ func (m *Machine) step(term uint64, s *Step) Result {
 	case s.Action == Release && (s.Serial != f.ReleaseRequest || f.ReleaseBy <= m.Now):
 		return failure(base.ConditionFailed, "that request to release source %q does not stand any more", f.Name)
 	case s.Action == Release:
-		return m.release(term, f)
+		return m.release(term, f, false)
 	}
 	return Result{}
 }

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -186,7 +187,7 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 		return failure(base.AlreadyExists, "the live snapshot %q has a name that the schedule may need: delete it, or choose another name", m.squatter(c.CreateSchedule).Name)
 	}
 	before := m.Catalog.Version
-	result := Result{Err: m.vetOwner(c)}
+	result := Result{Err: cmp.Or(m.precedesFollower(c), m.vetOwner(c))}
 	if result.Err == nil {
 		result = m.dispatch(term, c)
 	}

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -47,6 +48,7 @@ type ReleaseSource struct {
 	Name  string
 	Force bool // do so now
 	Renew bool // only keep a request standing
+	AsIs  bool // with Force, even if the tables are not whole
 }
 
 // ETag returns the source's tag.
@@ -185,7 +187,7 @@ func (m *Machine) askRelease(term uint64, c *ReleaseSource) Result {
 		return Result{Err: ErrNoSource(c.Name)}
 	case s.Released:
 	case c.Force:
-		return m.release(term, f)
+		return m.release(term, f, c.AsIs)
 	case !c.Renew:
 		f.ReleaseRequest++
 		f.ReleaseBy = m.Now.Add(releaseLease)
@@ -196,9 +198,9 @@ func (m *Machine) askRelease(term uint64, c *ReleaseSource) Result {
 	return Result{}
 }
 
-func (m *Machine) release(term uint64, f *Following) Result {
-	if f.Split {
-		return failure(base.InUse, "the tables of source %q are not whole, so they cannot be released: start its follower, or delete them with 'tidemark sources delete %s'", f.Name, f.Name)
+func (m *Machine) release(term uint64, f *Following, asIs bool) Result {
+	if f.Split && !asIs {
+		return failure(base.InUse, "the tables of source %q are not whole: let its follower finish, or if PostgreSQL is lost, pass --as-is to keep them with a part of a transaction or of a copy", f.Name)
 	}
 	m.endHold(f.Name)
 	m.Catalog.Source(f.Name).Released, f.Turn, f.ReleaseBy = true, base.Turn{}, 0
@@ -265,6 +267,20 @@ func (c *Command) tablesChanged() (names []string) {
 		}
 	}
 	return names
+}
+
+// precedesFollower refuses a request that would end the turns of a follower which has come since the request was sent.
+func (m *Machine) precedesFollower(c *Command) *base.Error {
+	var name string
+	if c.OpenSource != nil {
+		name = c.OpenSource.Name
+	} else if c.ReleaseSource != nil {
+		name = c.ReleaseSource.Name
+	}
+	if name != "" && m.history(subject("source", name)).Created > c.Origin.Sent {
+		return tooLate(fmt.Sprintf("source %q got a new follower after this request was sent", name))
+	}
+	return nil
 }
 
 // vetOwner refuses an admin's change to a source's table unless it is made in the follower's turn, and the follower's change to any other table.

@@ -101,7 +101,10 @@ func (m *followedMixture) wantFenced(code client.Code) {
 	if m.writing == nil {
 		return
 	}
-	m.wantCode("a late write", m.untilSure(func() error { _, err := m.admin.Commit(m.writing, client.Delete(mixedTable, []byte(`{"id":0}`))); return err }), code)
+	m.wantCode("a late write", m.untilSure(func() error {
+		_, err := m.admin.Commit(m.writing, client.Delete(mixedTable, []byte(`{"id":0}`)))
+		return err
+	}), code)
 	late := client.TableChange{Add: []client.Column{{Name: "late", Type: "string", Nullable: true}}}
 	m.wantCode("a late change of columns", m.untilSure(func() error { _, err := m.admin.AlterTable(m.writing, mixedTable, late); return err }), code)
 	m.writing = nil
@@ -116,7 +119,7 @@ func (m *followedMixture) takeOver() {
 
 func (m *followedMixture) releaseAndAdopt() {
 	m.commitPosition()
-	_, err := m.admin.ReleaseSource(m.ctx, "pg", true)
+	_, err := m.admin.ReleaseSource(m.ctx, "pg", client.ReleaseRequest{Force: true})
 	m.check(err)
 	m.write()
 	m.compare()

@@ -24,8 +24,10 @@ type sourceStory struct {
 
 var sourceTables = []string{"left", "right"}
 
-func tellOfSource(t *testing.T, story func(*sourceStory)) {
-	Run(t, Options{Seed: *firstSeed, Storage: 3, Export: 1}, func(c *Cluster) {
+func tellOfSource(t *testing.T, story func(*sourceStory)) { tellOfSourceOn(t, 3, story) }
+
+func tellOfSourceOn(t *testing.T, nodes int, story func(*sourceStory)) {
+	Run(t, Options{Seed: *firstSeed, Storage: nodes, Export: 1}, func(c *Cluster) {
 		c.Clients.Rest(true)
 		hasty := must.Get(client.New(client.Config{URLs: c.urls(), Key: c.key, DialContext: c.outside.dial, RetryFor: time.Second}))
 		s := &sourceStory{Cluster: c, ctx: context.Background(), admin: c.connect(c.key), hasty: hasty}
@@ -76,8 +78,8 @@ func (s *sourceStory) write(ctx context.Context, table string, n int) error {
 }
 
 // copied returns the follower of a source that is whole at transaction 1.
-func (s *sourceStory) copied(req client.SourceRequest) *client.Follower {
-	f := s.follow(req)
+func (s *sourceStory) copied() *client.Follower {
+	f := s.follow(client.SourceRequest{})
 	writing := s.split(f, at(1))
 	for _, table := range sourceTables {
 		s.check(s.admin.CreateTable(writing, counterNamed(table)))
@@ -185,7 +187,7 @@ func TestASourceGivesOnlyWholeInstants(t *testing.T) {
 
 func TestOnlyTheFollowerChangesASourcesTables(t *testing.T) {
 	tellOfSource(t, func(s *sourceStory) {
-		f := s.copied(client.SourceRequest{})
+		f := s.copied()
 		s.check(s.admin.CreateTable(s.ctx, counterNamed("other")))
 		_, alterErr := s.admin.AlterTable(s.ctx, "left", client.TableChange{Add: []client.Column{{Name: "a", Type: "string", Nullable: true}}})
 		_, loadErr := s.admin.BeginLoad(s.ctx, client.LoadRequest{Table: "left", Replace: true, DiscardWrites: true})
@@ -211,14 +213,14 @@ func TestOnlyTheFollowerChangesASourcesTables(t *testing.T) {
 
 		writing := s.split(f, at(2))
 		s.want("the follower's write to another table", s.write(writing, "other", 9), client.Deposed)
-		_, err = s.admin.ReleaseSource(s.ctx, "pg", true)
+		_, err = s.admin.ReleaseSource(s.ctx, "pg", client.ReleaseRequest{Force: true})
 		s.want("releasing within a transaction", err, client.InUse)
 		s.apply(f, at(2))
 		s.want("releasing unasked", f.Release(s.ctx), client.ConditionFailed)
 
 		released := make(chan client.Source)
 		go func() {
-			source, _ := s.admin.ReleaseSource(s.ctx, "pg", false)
+			source, _ := s.admin.ReleaseSource(s.ctx, "pg", client.ReleaseRequest{})
 			released <- source
 		}()
 		Await(time.Minute, func() bool { source, _ := f.Refresh(s.ctx); return source.Releasing })
@@ -245,7 +247,7 @@ func TestOnlyTheFollowerChangesASourcesTables(t *testing.T) {
 
 func TestASourceStopsForItsSchedule(t *testing.T) {
 	tellOfSource(t, func(s *sourceStory) {
-		f := s.copied(client.SourceRequest{})
+		f := s.copied()
 		schedule, err := s.admin.CreateSchedule(s.ctx, client.ScheduleRequest{Name: "often", Tables: sourceTables, Cron: "@every 1m"})
 		s.check(err)
 		due, latest := schedule.NextAt, client.ExportRequest{Snapshot: "often"}
@@ -285,7 +287,7 @@ func TestASourceStopsForItsSchedule(t *testing.T) {
 
 func TestABackupTakesEachSourceAtItsOwnPosition(t *testing.T) {
 	tellOfSource(t, func(s *sourceStory) {
-		f := s.copied(client.SourceRequest{})
+		f := s.copied()
 		_, err := s.admin.Follow(s.ctx, client.SourceRequest{Name: "new", Tables: []string{"later"}})
 		s.check(err)
 		backUp := func(name string, n int) {
@@ -341,4 +343,52 @@ func TestEveryInstantOfASourceIsWholeInAStorm(t *testing.T) {
 			t.Errorf("only %d instants were checked", outcome.SourceInstants)
 		}
 	}
+}
+
+func TestASourceIsCopiedAgainAfterARecovery(t *testing.T) {
+	needLongTests(t)
+	for _, ofMeta := range []bool{false, true} {
+		tellOfSourceOn(t, map[bool]int{false: 5, true: 3}[ofMeta], func(s *sourceStory) {
+			f := s.copied()
+			s.check(f.SetNote(s.ctx, "copied"))
+			s.AwaitWhole()
+			time.Sleep(20 * time.Second)
+			defer s.Clients.Recovering()()
+			lost := s.holdersOf("left")[:2]
+			ids := s.idsOf(lost)
+			for _, m := range lost {
+				m.PowerOff()
+			}
+			time.Sleep(10 * time.Second)
+			if ofMeta {
+				s.recoverMeta(ids...)
+			} else {
+				for _, id := range ids {
+					s.GiveUp(id)
+				}
+			}
+			s.replaceAndHeal(lost)
+			_, err := f.Resume(s.ctx)
+			s.want("the follower's next step", err, client.Deposed)
+			s.wantNoInstant("after a recovery")
+			f = s.follow(client.SourceRequest{})
+			if source := f.Source(); source.LSN != 0 || source.Note != "" {
+				s.Fatalf("the next follower is given %+v", source)
+			}
+			s.apply(f, at(2))
+			s.wantAt(client.ExportRequest{}, 2)
+		})
+	}
+}
+
+func TestTheTablesOfALostSourceCanBeKeptAsTheyAre(t *testing.T) {
+	tellOfSource(t, func(s *sourceStory) {
+		s.check(s.write(s.split(s.copied(), at(2)), "left", 2))
+		source, err := s.admin.ReleaseSource(s.ctx, "pg", client.ReleaseRequest{AsIs: true})
+		s.check(err)
+		e, rows, err := s.export(s.admin, client.ExportRequest{Table: "left"})
+		if err != nil || !source.Split || e.Source != nil || rows != `{"id":1,"n":2}`+"\n" {
+			s.Fatalf("the release of %+v leaves %q at %+v: %v", source, rows, e.Source, err)
+		}
+	})
 }

@@ -156,20 +156,17 @@ func (s *server) source(c *call, q meta.SourceQuery) (meta.SourceReport, error) 
 }
 
 func (s *server) releaseSource(c *call) error {
-	var req struct {
-		Force bool `json:"force"`
-		Renew bool `json:"renew"`
-	}
+	var req client.ReleaseRequest
 	if err := s.decode(c, &req); err != nil {
 		return err
 	}
-	release := meta.ReleaseSource{Name: c.r.PathValue("name"), Force: req.Force, Renew: req.Renew && !req.Force}
+	release := meta.ReleaseSource{Name: c.r.PathValue("name"), Force: req.Force || req.AsIs, AsIs: req.AsIs, Renew: req.Renew && !req.Force && !req.AsIs}
 	var err error
 	if release.Renew {
 		err = s.Cluster.ReleaseSource(c.ctx(), nil, release)
 	} else {
-		end := s.beginChange(c, "source's release requested", "source", release.Name, "force", release.Force)
-		err = end(true, s.Cluster.ReleaseSource(c.ctx(), c.origin(release.Name, release.Force), release))
+		end := s.beginChange(c, "source's release requested", "source", release.Name, "force", release.Force, "as_is", release.AsIs)
+		err = end(true, s.Cluster.ReleaseSource(c.ctx(), c.origin(release.Name, release.Force, release.AsIs), release))
 	}
 	if err != nil {
 		return err

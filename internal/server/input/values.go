@@ -29,9 +29,12 @@ func BadJSON(err error) error {
 	case e.JSONPointer == "":
 		return base.Errorf(base.BadRequest, "the body must be a JSON object")
 	}
+	if own, isOwn := errors.AsType[*base.Error](e.Err); isOwn {
+		return base.Errorf(base.BadRequest, "%.100s: %s", strings.TrimPrefix(string(e.JSONPointer), "/"), own.Message)
+	}
 	want := map[reflect.Kind]string{
 		reflect.String: "a string", reflect.Bool: "true or false", reflect.Float64: "a number",
-		reflect.Int: "a 64-bit integer", reflect.Int64: "a 64-bit integer", reflect.Slice: "an array", reflect.Struct: "an object",
+		reflect.Int: "a 64-bit integer", reflect.Int64: "a 64-bit integer", reflect.Uint64: "a whole number", reflect.Slice: "an array", reflect.Struct: "an object",
 	}[e.GoType.Kind()]
 	return base.Errorf(base.BadRequest, "%.100s must be %s", strings.TrimPrefix(string(e.JSONPointer), "/"), want)
 }

@@ -71,17 +71,20 @@ The follower then catches up with all that had committed, drops its slot and exi
 		Example: `  tidemark sources release ledger`,
 		Args:    exactArgs("NAME"),
 	}
-	force := cmd.Flags().Bool("force", false, "do not wait for the follower, and so give up what it has yet to apply")
+	var req client.ReleaseRequest
+	cmd.Flags().BoolVar(&req.Force, "force", false, "do not wait for the follower, and so give up what it has yet to apply")
+	cmd.Flags().BoolVar(&req.AsIs, "as-is", false, "like --force, even if the tables have a part of a transaction or of a copy; for when PostgreSQL is lost")
 	limit := cmd.Flags().Duration("wait", 10*time.Minute, "give up if the follower has not caught up after this long")
 	cmd.RunE = flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), *limit)
 		defer cancel()
+		forced := req.Force || req.AsIs
 		s, err := c.Source(ctx, args[0])
-		if err == nil && s.State == "stopped" && !s.Released && !*force {
+		if err == nil && s.State == "stopped" && !s.Released && !forced {
 			return fmt.Errorf("source %q has no running follower, and is %s behind: start 'tidemark follow', or pass --force to give up what it lacks", s.Name, sourceLag(s))
 		}
 		if err == nil {
-			s, err = c.ReleaseSource(ctx, args[0], *force)
+			s, err = c.ReleaseSource(ctx, args[0], req)
 		}
 		if errors.Is(err, context.DeadlineExceeded) {
 			return fmt.Errorf("the follower of source %q has not caught up within %v: the request lapses in 10 s, so see 'tidemark sources' then", args[0], *limit)
@@ -89,8 +92,11 @@ The follower then catches up with all that had committed, drops its slot and exi
 			return err
 		}
 		advice := ""
-		if *force {
-			advice = "; " + dropSlotAdvice
+		if s.Split {
+			advice = ", with a part of what came after"
+		}
+		if forced {
+			advice += "; " + dropSlotAdvice
 		}
 		return printDone(cmd, flags, s, "released %s%s", positionIn(&client.SourcePosition{Name: s.Name, LSN: s.LSN, Time: s.Time}), advice)
 	})
