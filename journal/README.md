@@ -221,6 +221,7 @@ Some entries keep words that the code and the manual no longer use.
 | [sources](sources.md) | Instants of a followed database only where its tables are whole, and fencing its followers | |
 | [sync](sync.md) | A partner's whole night in one command: when a target is up to date, and when a snapshot is due | |
 | [sync-postgresql](sync-postgresql.md) | Changing all tables in one transaction that reads them back before it commits | |
+| [sync-delta](sync-delta.md) | Delta tables in a bucket, whose files are removed safely with no lock and no clock | |
 | [pull-speed](pull-speed.md) | What limits `pull` and curl on a fast link | |
 | [parquet](parquet.md) | Writing Parquet as the rows arrive, and going on after a kill | |
 | [long-links](long-links.md) | Links that are long or drop often, and pieces that stayed with storage nodes | Its window was [replaced](download-window.md). |

@@ -151,6 +151,9 @@ func (w *Writer) write(p []byte) error {
 	return err
 }
 
+// ExpectRows gives the number of rows, for a caller that did not know it when it began.
+func (w *Writer) ExpectRows(rows int64) { w.rows = rows }
+
 // Close stores the last row group, and then the footer if the file has every row of the export.
 // file reads what was there before this writer. It may be nil if that is nothing.
 func (w *Writer) Close(file io.ReaderAt) error {

@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -78,7 +77,7 @@ func startStore(t testing.TB, weed string) (endpoint string) {
 	defer log.Close()
 	cmd := exec.Command(weed, args...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = dir, log, log, localcluster.Sheltered()
-	cmd.Env = []string{"WEED_MASTER_VOLUME_GROWTH_COPY_1=1"} // it would wait 15 s to make a second volume
+	cmd.Env = []string{"WEED_MASTER_VOLUME_GROWTH_COPY_1=1"} // one volume at a time
 	must.Do(cmd.Start())
 	t.Cleanup(func() {
 		_ = cmd.Process.Kill()
@@ -91,18 +90,18 @@ func startStore(t testing.TB, weed string) (endpoint string) {
 	return endpoint
 }
 
-// awaitBucket makes the bucket, and returns once it takes objects.
+// awaitBucket makes the bucket, and returns once it takes objects. That is some 15 s after the start, although the very first write is quick.
 func awaitBucket(endpoint string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	defer cancel()
-	client := s3.New(s3.Options{
-		BaseEndpoint: &endpoint, UsePathStyle: true, Region: "us-east-1", RetryMaxAttempts: 1,
-		Credentials: credentials.NewStaticCredentialsProvider(KeyID, Secret, ""),
-	})
-	for ; ; time.Sleep(100 * time.Millisecond) {
+	client := clientOf(endpoint)
+	for written := 0; ; time.Sleep(100 * time.Millisecond) {
 		_, _ = client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(Name)}) // the write shows whether it has worked
 		_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(Name), Key: new("ready"), Body: strings.NewReader(strings.Repeat("x", 4096))})
-		if err == nil || ctx.Err() != nil {
+		if err == nil {
+			written++
+		}
+		if written == 3 || ctx.Err() != nil {
 			return err
 		}
 	}

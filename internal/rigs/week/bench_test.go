@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrytide/tidemark/internal/rigs/bucketserver"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/tools/localcluster"
 )
@@ -48,12 +49,14 @@ func BenchmarkNights(b *testing.B) {
 	}
 }
 
-func benchmarkNights(b *testing.B, rows int) {
+// ordersCluster starts one that has the snapshots first and second, and returns a function that runs scripts against it.
+func ordersCluster(b *testing.B, rows int, env ...string) (run func(script string) ([]byte, *os.ProcessState), dir string) {
 	cluster, dir := must.Get(localcluster.Start(b.Context(), localcluster.Config{Binary: binary(), Dir: b.TempDir(), Nodes: 1, ExportNodes: 1})), b.TempDir()
-	defer cluster.Kill()
-	run := func(script string) ([]byte, *os.ProcessState) {
+	b.Cleanup(cluster.Kill)
+	run = func(script string) ([]byte, *os.ProcessState) {
 		cmd := exec.CommandContext(b.Context(), "bash", "-ec", script)
 		cmd.Dir, cmd.Env = dir, append(os.Environ(), "TIDEMARK_URL="+strings.Join(cluster.URLs(), ","), "TIDEMARK_KEY="+cluster.AdminKey(), "PATH="+buildDir+":"+os.Getenv("PATH"))
+		cmd.Env = append(cmd.Env, env...)
 		var said strings.Builder
 		cmd.Stderr = &said
 		out, err := cmd.Output()
@@ -67,6 +70,11 @@ func benchmarkNights(b *testing.B, rows int) {
 		writeOrders(dir+"/orders.ndjson", rows, night)
 		run("tidemark load orders orders.ndjson --replace; rm orders.ndjson; tidemark snapshots create " + name + " --tables orders")
 	}
+	return run, dir
+}
+
+func benchmarkNights(b *testing.B, rows int) {
+	run, _ := ordersCluster(b, rows)
 	run("tidemark sync first.parquet --snapshot first; tidemark sync first.csv --snapshot first --format csv; tidemark sync second.parquet --snapshot second")
 	run("tidemark pull orders --snapshot second -o warm.csv; rm warm.csv")
 	for _, c := range []struct{ name, from, command string }{
@@ -94,5 +102,44 @@ func benchmarkNights(b *testing.B, rows int) {
 				b.ReportMetric((state.UserTime() + state.SystemTime()).Seconds(), "cpu-s")
 			}
 		})
+	}
+}
+
+// BenchmarkBucket times sync into a bucket beside sync into a folder that rclone then uploads. Run it with -benchtime 1x and TIDEMARK_LONG_TESTS=1.
+func BenchmarkBucket(b *testing.B) {
+	for _, rows := range []int{5000, 1_000_000, 5_000_000} {
+		b.Run(fmt.Sprint(rows), func(b *testing.B) { benchmarkBucket(b, rows) })
+	}
+}
+
+func benchmarkBucket(b *testing.B, rows int) {
+	store := bucketserver.Start(b)
+	store.Endpoint = store.Direct
+	run, dir := ordersCluster(b, rows, append(store.Env(), "RCLONE_CONFIG="+os.DevNull, "RCLONE_S3_PROVIDER=SeaweedFS", "RCLONE_S3_ENV_AUTH=true", "RCLONE_S3_ENDPOINT="+store.Direct)...)
+	writeOrders(dir+"/orders.ndjson", rows+rows/100, 1)
+	run("tidemark load orders orders.ndjson --replace; rm orders.ndjson; tidemark snapshots create grown --tables orders")
+	run("for night in first second grown; do tidemark pull orders --snapshot $night -o - >/dev/null; done")
+	ways := map[string]string{
+		"delta":  "tidemark sync s3://test/out --snapshot NIGHT",
+		"rclone": "tidemark sync out --snapshot NIGHT; rclone sync out/current/ :s3:test/out",
+	}
+	for _, c := range []struct{ name, from, to string }{{"first", "", "first"}, {"second", "first", "second"}, {"grown", "second", "grown"}, {"again", "grown", "grown"}} {
+		for round := range 3 {
+			for _, way := range []string{"delta", "rclone"} {
+				b.Run(fmt.Sprintf("%s/%s/%d", c.name, way, round), func(b *testing.B) {
+					for b.Loop() {
+						b.StopTimer()
+						store.Delete(store.Keys("out/")...)
+						run("rm -rf out")
+						if c.from != "" {
+							run(strings.ReplaceAll(ways[way], "NIGHT", c.from))
+						}
+						b.StartTimer()
+						_, state := run(strings.ReplaceAll(ways[way], "NIGHT", c.to))
+						b.ReportMetric((state.UserTime() + state.SystemTime()).Seconds(), "cpu-s")
+					}
+				})
+			}
+		}
 	}
 }

@@ -47,8 +47,9 @@ type rig struct {
 	cluster *localcluster.Cluster
 	admin   *client.Client
 	link    *link
-	key     string // the partner's
-	dir     string // where commands run
+	key     string   // the partner's
+	dir     string   // where commands run
+	env     []string // more variables for them
 }
 
 // newRig makes the test parallel. Its pieces have only 32 KB, unless the flags say otherwise.
@@ -72,6 +73,7 @@ func (r *rig) command(program string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(r.t.Context(), program, args...)
 	cmd.Dir, cmd.SysProcAttr = r.dir, &syscall.SysProcAttr{Setpgid: true}
 	cmd.Env = append(os.Environ(), "TIDEMARK_URL="+r.link.url(), "TIDEMARK_KEY="+r.key, "PATH="+buildDir+":"+os.Getenv("PATH"), "XDG_CACHE_HOME="+r.dir+"/.cache")
+	cmd.Env = append(cmd.Env, r.env...)
 	return cmd
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -162,6 +163,9 @@ func startReader(t *testing.T, house warehouse) *reader {
 			if ctx.Err() != nil {
 				return
 			}
+			if _, isLake := house.(*lake); isLake && err == nil {
+				r.allowEachTableAlone(seen)
+			}
 			r.saw(seen, err)
 		}
 	}()
@@ -177,6 +181,20 @@ func (r *reader) saw(seen view, err error) {
 	} else {
 		r.allowed = r.allowed[i:]
 	}
+}
+
+// allowEachTableAlone lets each table be at any of the copies that are allowed. One that has been seen at a later copy may not go back.
+func (r *reader) allowEachTableAlone(seen view) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for name, lines := range seen {
+		i := slices.IndexFunc(r.allowed, func(v view) bool { return slices.EqualFunc(v[name], lines, slices.Equal) })
+		for earlier := range i {
+			r.allowed[earlier] = maps.Clone(r.allowed[earlier])
+			r.allowed[earlier][name] = lines
+		}
+	}
+	r.allowed = slices.CompactFunc(r.allowed, view.equal)
 }
 
 func (r *reader) state() (reads, allowed int) {

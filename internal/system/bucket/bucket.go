@@ -61,6 +61,12 @@ func IsURL(location string) bool {
 	return len(location) >= len(scheme) && strings.EqualFold(location[:len(scheme)], scheme)
 }
 
+// CheckURL returns what is wrong with the way that a location is written.
+func CheckURL(location string) error {
+	_, _, err := split(location)
+	return err
+}
+
 // split returns the bucket and the prefix of a location. As in AWS's own commands, nothing in it is escaped.
 func split(location string) (name, prefix string, _ error) {
 	if IsURL(location) {

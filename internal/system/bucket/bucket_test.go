@@ -166,6 +166,8 @@ func testPassingFaults(t *testing.T, s *bucketserver.Server, b *bucket.Bucket) {
 			t.Fatalf("fault %d spoiled an object", fault)
 		}
 		must.Do(b.Delete(ctx, "large", "small"))
+		_, err := b.Get(ctx, "missing")
+		expect(t, err, fs.ErrNotExist)
 	}
 }
 

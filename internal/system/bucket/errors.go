@@ -60,7 +60,8 @@ func isPassing(err error) bool {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, unsent := errors.AsType[*smithyhttp.RequestSendError](err)
 	status := statusOf(err)
-	cut := status/100 == 2 // the answer could not be read, or had an error in its body
+	_, unread := errors.AsType[*smithy.DeserializationError](err)
+	cut := unread || status/100 == 2 // or a success had an error in its body
 	busy := status >= 500 && status != http.StatusNotImplemented || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout
 	return unsent && !untrusted || cut || busy || slices.Contains(passingCodes, codeOf(err))
 }

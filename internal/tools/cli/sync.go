@@ -31,6 +31,7 @@ type syncCommand struct {
 	adopt     bool
 	then      string
 	limitRate byteSize
+	fileSize  byteSize
 }
 
 // syncSummary is what sync --json prints.
@@ -58,6 +59,9 @@ postgres://USER@HOST/DATABASE gets tables of the same names. They all change in 
 which commits only once PostgreSQL's own rows have the export's count and checksum.
 Give the password in $PGPASSWORD or ~/.pgpass.
 
+s3://BUCKET/PREFIX gets a Delta table at PREFIX/TABLE. Each changes alone, by one commit that names
+its instant. Credentials and the endpoint come from AWS's usual variables and files.
+
 --then runs once a new copy is in place. If it fails or is killed, the next sync runs it again.
 $TIDEMARK_COPY names the copy's folder, and $TIDEMARK_SNAPSHOT and $TIDEMARK_SNAPSHOT_TS its instant.
 
@@ -66,7 +70,8 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the snapshot expired, 4 the deadl
 		Example: `  tidemark sync books/
   tidemark sync books/ entries accounts --format csv --zstd
   tidemark sync books/ --snapshot nightly --deadline 06:00 --max-age 20h --keep 3 --then ./load.sh
-  tidemark sync postgres://books@warehouse.example.com/books --snapshot nightly --deadline 06:00`,
+  tidemark sync postgres://books@warehouse.example.com/books --snapshot nightly --deadline 06:00
+  tidemark sync s3://acme-lake/books --snapshot nightly --keep 7`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			if len(args) < 2 || args[0] == "" {
 				return exactArgs("TARGET")(cmd, args[:min(1, len(args))])
@@ -83,10 +88,12 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the snapshot expired, 4 the deadl
 	flags.BoolVar(&s.zstd, "zstd", false, "compress CSV or NDJSON")
 	flags.StringVar(&s.deadline, "deadline", "", "give up after this long, such as 4h, or at the next such local `time`, such as 06:00")
 	flags.DurationVar(&s.maxAge, "max-age", 0, "take no snapshot that is older than this, but wait for one that is due")
-	flags.IntVar(&s.keep, "keep", 2, "how many copies a folder keeps, with the current one")
+	flags.IntVar(&s.keep, "keep", 2, "how many copies a folder or a bucket keeps, with the current one")
 	flags.BoolVar(&s.adopt, "adopt", false, "take the place of what no sync has made")
 	flags.StringVar(&s.then, "then", "", "a shell `command` to run once a new copy is in place")
 	flags.Var(&s.limitRate, "limit-rate", "most bytes a second to take from the network, such as 20MB")
+	flags.Var(&s.fileSize, "file-size", "about how much NDJSON goes into each file of a Delta table (default: by its size)")
+	flags.Lookup("file-size").Hidden = true // tests need many files of a small table
 	return cmd
 }
 

@@ -8,13 +8,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarrytide/tidemark/internal/system/bucket"
 	"github.com/quarrytide/tidemark/internal/tools/mirror"
 	"github.com/quarrytide/tidemark/internal/tools/mirror/folder"
+	"github.com/quarrytide/tidemark/internal/tools/mirror/lake"
 	"github.com/quarrytide/tidemark/internal/tools/mirror/postgres"
 )
 
 // connectionString matches libpq's other way to name a database, which would otherwise become a folder with a password in its name.
 var connectionString = regexp.MustCompile(`^\s*(host|hostaddr|port|dbname|user|password|service|sslmode)\s*=`)
+
+var errKeep = usageErrorf("--keep must be at least 1")
 
 // target returns the place that sync's first argument names. It opens nothing yet.
 func (s *syncCommand) target(cmd *cobra.Command, location string, notify func(string)) (mirror.Target, error) {
@@ -26,8 +30,10 @@ func (s *syncCommand) target(cmd *cobra.Command, location string, notify func(st
 	scheme, _, _ := strings.Cut(location, ":") // the rest may have a password
 	if strings.HasPrefix(location, "postgres://") || strings.HasPrefix(location, "postgresql://") {
 		return s.postgresTarget(cmd, location, notify)
+	} else if bucket.IsURL(location) {
+		return s.lakeTarget(location, notify)
 	}
-	return nil, usageErrorf("sync cannot write to a location that begins with %q: it takes postgres://... or a folder, and if this is one, begin it with ./", scheme+":")
+	return nil, usageErrorf("sync cannot write to a location that begins with %q: it takes postgres://..., s3://... or a folder, and if this is one, begin it with ./", scheme+":")
 }
 
 func (s *syncCommand) postgresTarget(cmd *cobra.Command, location string, notify func(string)) (mirror.Target, error) {
@@ -43,13 +49,24 @@ func (s *syncCommand) postgresTarget(cmd *cobra.Command, location string, notify
 	return target, nil
 }
 
+func (s *syncCommand) lakeTarget(location string, notify func(string)) (mirror.Target, error) {
+	if err := bucket.CheckURL(location); err != nil {
+		return nil, usageErrorf("%v", err)
+	} else if s.zstd || s.format != "" && s.format != "parquet" {
+		return nil, usageErrorf("a bucket gets Delta tables, which are Parquet: --zstd and other formats are for a folder")
+	} else if s.keep < 1 {
+		return nil, errKeep
+	}
+	return lake.New(location, lake.Options{Keep: s.keep, Adopt: s.adopt, Notify: notify, FileBytes: int64(s.fileSize)}), nil
+}
+
 func (s *syncCommand) folderTarget(dir string, notify func(string)) (mirror.Target, error) {
 	options := folder.Options{Format: cmp.Or(s.format, "parquet"), Zstd: s.zstd, Keep: s.keep, Adopt: s.adopt, Notify: notify}
 	if options.Format == "parquet" && s.zstd {
 		return nil, usageErrorf("Parquet is compressed already: --zstd needs --format csv or ndjson")
 	}
 	if s.keep < 1 {
-		return nil, usageErrorf("--keep must be at least 1")
+		return nil, errKeep
 	}
 	if dir == "-" {
 		return nil, usageErrorf("sync cannot write to stdout: use pull -o -")

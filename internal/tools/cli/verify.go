@@ -75,7 +75,7 @@ The checksum by itself misses reordered lines, and about one in ten thousand swa
 With --public-key, it checks a folder of Parquet parts against its manifest.json, and that against
 the cluster's signature. That needs no cluster. It fails if a part is missing, altered or added.
 
-A folder that sync or backup wrote needs no flag, and no cluster. A backup may be in s3://bucket/prefix,
+A folder that sync or backup wrote needs no flag, and no cluster. It may be in s3://bucket/prefix,
 and needs --identity if it is encrypted. For a continuous one, verify lists the spans that it covers.`,
 		Example: `  tidemark verify ledger.ndjson --export "$ID"
   tidemark verify ledger.parquet --sha256 "$(jq -r .sha256 pull.json)"
@@ -103,6 +103,11 @@ and needs --identity if it is encrypted. For a continuous one, verify lists the 
 }
 
 func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
+	if b, err := findLake(cmd, args[0]); err != nil {
+		return err
+	} else if b != nil {
+		return v.runOnLake(cmd, b)
+	}
 	if bucket.IsURL(args[0]) || cmd.Flags().Changed("identity") {
 		return v.runOnBackup(cmd, args[0])
 	}

@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ import (
 // A missing one is not even mentioned, because the first night of a cron job has none.
 func (t *transfer) openBase(ctx context.Context) (_ io.Reader, closeBase func()) {
 	if t.Base == "" {
-		return nil, func() {}
+		return t.baseText, func() {}
 	}
 	format, _ := base.ParseFormat(t.export.Format)
 	text, err := OpenBase(ctx, t.Base, format)
@@ -106,18 +107,36 @@ func parquetFilesAmong(dir string, entries []os.DirEntry) (paths []string) {
 	return paths
 }
 
-// salvage returns the text of some Parquet files. It begins only once that is read, since it may not be needed.
+// salvage returns the text of some Parquet files.
 func salvage(ctx context.Context, paths []string, format base.Format) io.ReadCloser {
+	return salvageFrom(ctx, format, func(ctx context.Context, s *parquetfile.Salvager) {
+		for i := 0; i < len(paths) && s.Err() == nil && ctx.Err() == nil; i++ {
+			if f, size, err := openRegular(paths[i]); err == nil {
+				_ = s.Add(ctx, f, size, func() { _ = f.Close() }) // the next file may be sound
+			}
+		}
+	})
+}
+
+// Salvage returns, as a base, the NDJSON of the Parquet files that source adds in key order. Adding fails once the base is no longer wanted.
+func Salvage(ctx context.Context, source func(ctx context.Context, add func(parquet []byte) error)) io.ReadCloser {
+	return salvageFrom(ctx, base.NDJSON, func(ctx context.Context, s *parquetfile.Salvager) {
+		source(ctx, func(parquet []byte) error {
+			_ = s.Add(ctx, bytes.NewReader(parquet), int64(len(parquet)), func() {}) // the next file may be sound
+			return s.Err()
+		})
+	})
+}
+
+// salvageFrom returns the text of the files that source adds. It begins only once that is read, since it may not be needed.
+func salvageFrom(ctx context.Context, format base.Format, source func(context.Context, *parquetfile.Salvager)) io.ReadCloser {
+	ctx, cancel := context.WithCancel(ctx)
 	r, w := io.Pipe()
 	var running sync.WaitGroup
 	start := sync.OnceFunc(func() {
 		running.Go(func() {
 			s := parquetfile.NewSalvager(w, format)
-			for i := 0; i < len(paths) && s.Err() == nil && ctx.Err() == nil; i++ {
-				if f, size, err := openRegular(paths[i]); err == nil {
-					_ = s.Add(ctx, f, size, func() { _ = f.Close() }) // the next file may be sound
-				}
-			}
+			source(ctx, s)
 			w.CloseWithError(s.Wait())
 		})
 	})
@@ -127,6 +146,7 @@ func salvage(ctx context.Context, paths []string, format base.Format) io.ReadClo
 	}
 	return closing{base.ReaderFunc(read), func() error {
 		defer running.Wait()
+		cancel()
 		return r.Close()
 	}}
 }

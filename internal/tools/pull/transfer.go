@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,9 @@ type transfer struct {
 	export client.Export
 	from   client.Position
 	hash   hash.Hash // of the text; nil if none is wanted
+	// baseText and baseTS are used if the job names no base.
+	baseText io.Reader
+	baseTS   client.Timestamp
 	// takesFrames says that pieces may come with the nodes' zstd frames.
 	takesFrames bool
 	// renew is nil if the caller sees to an export that ends.
@@ -63,9 +67,9 @@ func (t *transfer) run(ctx context.Context, store func(p *client.Received, hashS
 	storing := inorder.New[struct{}](storingPieces)
 	options := client.DownloadOptions{
 		From: t.from, Parallel: t.Parallel, BytesPerSecond: t.BytesPerSecond, Idle: idleLimit(t.Request), WireBytes: t.wire, Zstd: t.takesFrames,
-		Base: earlier, BaseIfQuicker: t.BaseIfQuicker, Renew: client.NoRenewal,
+		Base: earlier, BaseTS: t.baseTS, BaseIfQuicker: t.BaseIfQuicker, Renew: client.NoRenewal,
 	}
-	if earlier != nil {
+	if earlier != nil && t.Base != "" {
 		options.BaseTS = instantOfBase(t.Base)
 	}
 	if t.renew != nil {
