@@ -50,7 +50,7 @@ func newEarlierCopy(export Export, opts DownloadOptions) *earlierCopy {
 	e := &earlierCopy{layout: delta.NewLayout(table, formatOf(export)), source: opts.Base}
 	e.instant.Store(uint64(opts.BaseTS))
 	if opts.BaseIfQuicker {
-		e.race = new(race)
+		e.race = newRace(export.Bytes - opts.From.Offset)
 	}
 	return e
 }
@@ -88,12 +88,16 @@ func (e *earlierCopy) appendRows(ctx context.Context, dst []byte, turn *baseTurn
 
 // comparesNext reports whether the next piece is to be compared with an earlier copy.
 func (d *download) comparesNext(p Piece) bool {
-	compares := d.base != nil && !d.base.exhausted.Load() && (d.base.race == nil || d.base.race.favoursComparing(d.linkRate()))
+	compares := d.base != nil && d.goesOnComparing()
 	if !compares {
 		p.Bytes = 0
 	}
 	d.compared.Store(p.Bytes)
 	return compares
+}
+
+func (d *download) goesOnComparing() bool {
+	return !d.base.exhausted.Load() && (d.base.race == nil || d.base.race.favoursComparing(d.linkRate(), d.client.nodes.leastRoundTrip()))
 }
 
 // comparisonsFor returns how many pieces must be compared at once to fill a link, since each has bytes in flight in only one of its round trips.
@@ -117,14 +121,17 @@ func (f *fetch) fromBase(ctx context.Context) (ok bool) {
 		question = delta.HistoryQuestion(base.Timestamp(instant))
 	}
 	var outline *delta.Outline
-	if !f.base.exhausted.Load() {
+	if f.goesOnComparing() {
 		outline = f.askOutline(ctx, question, reply)
+	}
+	if outline != nil && !outline.FromHistory() && !f.goesOnComparing() { // a whole window may have asked before the race was lost
+		outline = nil
 	}
 	if outline != nil && f.base.race != nil {
 		if !outline.FromHistory() { // the wait was only for the piece, which a whole fetch would have had too
 			began = time.Now()
 		}
-		f.base.race.begin(began)
+		f.base.race.begin(began, f.Bytes, outline.WholeBytes)
 		defer func(wholeBytes int) { f.base.race.end(ok, wholeBytes) }(outline.WholeBytes)
 	}
 	f.makeRoom()

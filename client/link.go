@@ -23,8 +23,9 @@ const (
 
 	// A link is fast if it brings zstd frames sooner than the machine's cores could make them, or than one core can hash their text.
 	framesPerCore, mostFrames = 60e6, 250e6 // bytes a second
-	// Until a link has been busy for leastBusyTime, it is taken to be fast if it is within a data centre.
+	// Until a link has been busy for leastBusyTime or has brought leastMeasured bytes, it is taken to be fast if it is within a data centre.
 	leastBusyTime, localRoundTrip = 50 * time.Millisecond, 2 * time.Millisecond
+	leastMeasured                 = 128 << 10
 	// busyMemory is about how much of its busy time a link is judged by.
 	busyMemory = 2 * time.Second
 )
@@ -91,7 +92,7 @@ func (l *link) rate(roundTrip time.Duration) float64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
-	case l.busyTime >= leastBusyTime:
+	case l.busyTime >= leastBusyTime, l.busyTime > 0 && l.received.Load() >= leastMeasured:
 		return float64(l.received.Load()-l.forgotten) / l.busyTime.Seconds()
 	case 0 < roundTrip && roundTrip < localRoundTrip:
 		return math.Inf(1)

@@ -26,9 +26,9 @@ const (
 	firstPause, longestPause = 100 * time.Millisecond, 10 * time.Second
 	// mostLostInstants is how often a run begins again at a later instant. A link that is too slow for the lease would never end.
 	mostLostInstants = 3
-	// An export of up to alwaysComparedBytes is compared with the target's copy on any link, since that costs some seconds at most.
-	// On a fast link a larger one could take several times as long as a whole copy, so there the link decides. journal/sync.md has the numbers.
-	alwaysComparedBytes = 1 << 30
+	// An export of up to alwaysComparedBytes is compared with the target's copy on any link, since that costs two round trips and some hundredths of a second.
+	// For a larger one the link decides, as it does for pull.
+	alwaysComparedBytes = 8 << 20
 )
 
 // The ways in which a job fails, beside the cluster's errors and a target's.
