@@ -2,7 +2,9 @@ package pgcopy
 
 import (
 	"bytes"
+	"errors"
 	"math/big"
+	"slices"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -58,6 +60,13 @@ func FuzzReadRow(f *testing.F) {
 		values := make([]schema.Value, len(columns))
 		if _, err := ReadRow(values, columns, data); err != nil {
 			return nil, err
+		}
+		if at, _ := table.Column("json"); !values[at].Null {
+			line := slices.Concat([]byte(`{"int64":0,"json":`), values[at].Text, []byte("}"))
+			row, err := table.ParseRow(nil, line)
+			if err != nil || !bytes.Equal(must.Get(table.NewScanner(table.AppendLine(nil, base.NDJSON, row)).Next())[at].Text, values[at].Text) {
+				return nil, errors.New("PostgreSQL refuses such a json value, or else the proof does")
+			}
 		}
 		return table.AppendValues(nil, values)
 	}

@@ -14,8 +14,8 @@ var (
 	errNotStoredJSON = errors.New("is not written as a json value is stored")
 )
 
-// AppendValues appends the row that has some cells, as [Scanner.Next] gives them. It converts nothing, and so refuses
-// a value that no row has, even a json value that only has a space too many. It does not enforce the limits on sizes.
+// AppendValues appends the row that has some cells, as [Scanner.Next] gives them. It converts nothing, and so refuses a value that no row has.
+// The row is only for printing: the limits on sizes are not enforced, and a json value, which must be valid, may have any form that is on one line and has no spaces around it.
 func (t *Table) AppendValues(dst []byte, values []Value) (_ Row, err error) {
 	for i := range t.columns {
 		c := &t.columns[i]
@@ -38,11 +38,8 @@ func (c *column) appendExactly(dst []byte, v *Value) (_ []byte, err error) {
 	case kindString:
 		return appendStringValue(dst, v.Text), errorUnless(utf8.Valid(v.Text), errNotUTF8)
 	case kindJSON:
-		out, err := appendDocument(dst, v.Text)
-		if err != nil || !bytes.Equal(out[len(dst):], v.Text) || isJSONNull(v.Text) {
-			return nil, errNotStoredJSON
-		}
-		return appendStringValue(out[:len(dst)], v.Text), nil
+		isBare := len(bytes.TrimSpace(v.Text)) == len(v.Text) && bytes.IndexByte(v.Text, '\n') < 0
+		return appendStringValue(dst, v.Text), errorUnless(isBare && !isJSONNull(v.Text), errNotStoredJSON)
 	case kindBytes:
 		return endStringValue(append(dst, v.Text...), len(dst), 0), nil
 	case kindDecimal:

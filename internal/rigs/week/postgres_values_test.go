@@ -87,7 +87,7 @@ func TestPostgreSQLGetsEveryValueExactlyWhateverItsSettings(t *testing.T) {
 	must.Get(d.admin.Commit(t.Context(), client.Put("all.Types-1", []byte(`{"k":"old","e":"0","w":"0","f":-0.0,"j":"\u0000"}`))))
 	d.says(0, "")
 	must.Equal(t, "odd values", d.sql(`SELECT f, j FROM "all.Types-1" WHERE k = 'old'`), `-0|"\u0000"`)
-	for _, alteration := range []string{"f = 0", "f = 'NaN'", "d = 'NaN'", "t = 'infinity'", "y = '-infinity'", "j = 'null'", `j = E'[\n]'`, "s = ''"} {
+	for _, alteration := range []string{"f = 0", "f = 'NaN'", "d = 'NaN'", "t = 'infinity'", "y = '-infinity'", "j = 'null'", `j = E'[\n]'`, "j = '[1, 2]'", `j = '"a" '`, `j = '{"a":1,"a":2}'`, "s = ''"} {
 		d.sql(`UPDATE "all.Types-1" SET ` + alteration + " WHERE k = 'old'")
 		d.says(0, "someone has altered it")
 	}
