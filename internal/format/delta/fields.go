@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/format/columns"
+	"github.com/quarrytide/tidemark/internal/format/ends"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -68,13 +69,13 @@ func (l *Layout) locate(f *field, line []byte, cells []span) (value span, found 
 		return value, true
 	}
 	for range f.repeats + 1 {
-		n := afterName(value.in(line), f.name, l.quoteBytes)
+		n := ends.OfName(value.in(line), f.name, l.quoteBytes)
 		if n < 0 {
 			return span{}, false
 		}
 		value.start += int32(n)
 	}
-	value.end = value.start + int32(jsonLen(value.in(line), l.quoteBytes))
+	value.end = value.start + int32(ends.OfJSON(value.in(line), l.quoteBytes))
 	return value, value.start < value.end
 }
 
@@ -89,7 +90,7 @@ func (l *Layout) members(column int, cell []byte) (found []field) {
 			at++
 			continue
 		}
-		end := at + stringLen(cell[at:], l.quoteBytes) + len(":")
+		end := at + ends.OfString(cell[at:], l.quoteBytes) + len(":")
 		if end >= len(cell) || cell[end-1] != ':' {
 			at = end
 			continue
@@ -99,7 +100,7 @@ func (l *Layout) members(column int, cell []byte) (found []field) {
 		seen[f.name]++
 		at = end
 		if cell[at] != '{' {
-			at += jsonLen(cell[at:], l.quoteBytes)
+			at += ends.OfJSON(cell[at:], l.quoteBytes)
 			if f.repeats <= maxRepeats {
 				found = append(found, f)
 			}

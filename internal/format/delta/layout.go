@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/columns"
+	"github.com/quarrytide/tidemark/internal/format/ends"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -62,11 +63,11 @@ func (l *Layout) split(cells []span, line []byte) {
 		case 0 < shape.usual && shape.usual < len(rest) && rest[shape.usual] == ',' && rest[0] != shape.nullStart:
 			at = start + shape.usual
 		case shape.hasNoComma:
-			at = start + lenUpTo(rest, ',')
+			at = start + ends.UpTo(rest, ',')
 		case l.format == base.CSV:
-			at = start + csvLen(rest)
+			at = start + ends.OfCSV(rest)
 		default:
-			at = start + jsonLen(rest, 1)
+			at = start + ends.OfJSON(rest, 1)
 		}
 		cells[i] = span{int32(start), int32(at)}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/ends"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
@@ -38,7 +39,7 @@ func newOrigin(l *Layout) *origin {
 
 func csvFields(line []byte) (fields [][]byte) {
 	for len(line) > 0 {
-		n := csvLen(line[:len(line)-1])
+		n := ends.OfCSV(line[:len(line)-1])
 		fields, line = append(fields, line[:n]), line[n+1:]
 	}
 	return fields
@@ -76,10 +77,10 @@ func (o *origin) find(cells [][]byte, line []byte) {
 		switch {
 		case o.format == base.NDJSON:
 			column, rest = o.cutName(rest[1:], column+1)
-			n = jsonLen(rest, 1)
+			n = ends.OfJSON(rest, 1)
 		case i < len(o.header):
 			rest = rest[min(i, 1):]
-			column, n = o.header[i], csvLen(rest)
+			column, n = o.header[i], ends.OfCSV(rest)
 		default:
 			return
 		}
@@ -97,7 +98,7 @@ func (o *origin) cutName(member []byte, likely int) (column int, rest []byte) {
 			return likely, member[len(name):]
 		}
 	}
-	n := min(jsonLen(member, 1)+len(":"), len(member))
+	n := min(ends.OfJSON(member, 1)+len(":"), len(member))
 	return o.column(member[:n]), member[n:]
 }
 

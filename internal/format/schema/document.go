@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/quarrytide/tidemark/internal/format/ends"
 )
 
 // MaxJSONDepth is how deeply the arrays and objects of a json value may be nested.
@@ -52,7 +54,7 @@ func appendDocument(dst, text []byte) ([]byte, error) {
 		case ' ', '\t', '\r', '\n':
 			continue
 		case '"':
-			quoted := value[at:][:jsonStringLen(value[at:])]
+			quoted := value[at:][:ends.OfString(value[at:], 1)]
 			dst, at = r.appendString(dst, quoted), at+len(quoted)-1
 			continue
 		case '[', '{':
@@ -75,34 +77,4 @@ func (r *documentReader) appendString(dst, quoted []byte) []byte {
 	}
 	r.unquoted, _ = jsontext.AppendUnquote(r.unquoted[:0], quoted)
 	return appendJSONString(dst, r.unquoted, needsEscape)
-}
-
-// jsonStringLen returns the length, with its quotes, of the JSON string that text starts with, or all of it if that does not end.
-func jsonStringLen(text []byte) int {
-	for n := 1; n < len(text); n++ {
-		switch text[n] {
-		case '"':
-			return n + 1
-		case '\\':
-			n++
-		}
-	}
-	return len(text)
-}
-
-// documentLen returns the length of the stored json value that text starts with, which a comma or a brace follows.
-func documentLen(text []byte) int {
-	for n, depth := 0, 0; n < len(text); n++ {
-		switch b := text[n]; {
-		case b == '"':
-			n += jsonStringLen(text[n:]) - 1
-		case depth == 0 && (b == ',' || b == '}'):
-			return n
-		case b == '[' || b == '{':
-			depth++
-		case b == ']' || b == '}':
-			depth--
-		}
-	}
-	return len(text)
 }

@@ -6,6 +6,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/quarrytide/tidemark/internal/format/ends"
 )
 
 // QuickObject reads the members of a JSON object in about a third of a [jsontext.Decoder]'s time, which is most of what a load costs.
@@ -97,7 +99,7 @@ func (o *QuickObject) uncheckedValue() (text []byte, first byte) {
 			o.at += end + 1
 			return rest[1:end], first
 		}
-		quoted, had := rest[:jsonStringLen(rest)], len(o.unquoted)
+		quoted, had := rest[:ends.OfString(rest, 1)], len(o.unquoted)
 		var err error
 		if o.unquoted, err = jsontext.AppendUnquote(o.unquoted, quoted); err != nil {
 			return nil, 0
@@ -164,7 +166,7 @@ func (p *jsonParser) readValueQuickly(column int) bool {
 		return p.keep(column, cell) == nil
 	}
 	if kind == kindJSON {
-		document := o.text[o.at:][:documentLen(o.text[o.at:])]
+		document := o.text[o.at:][:ends.OfJSON(o.text[o.at:], 1)]
 		o.at += len(document)
 		return p.Set(column, document) == nil
 	}

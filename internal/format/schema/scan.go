@@ -8,6 +8,8 @@ import (
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/quarrytide/tidemark/internal/format/ends"
 )
 
 // Scanner reads the values back from an NDJSON export. It takes only lines as [Table.AppendLine] writes them, with the columns
@@ -77,7 +79,7 @@ func (s *Scanner) value(c *column, v *Value) (err error) {
 		v.Number, err = parseDecimal(v.Text, c.scale)
 		return err
 	case kindJSON:
-		v.Text = s.text[s.at:][:documentLen(s.text[s.at:])]
+		v.Text = s.text[s.at:][:ends.OfJSON(s.text[s.at:], 1)]
 		s.at += len(v.Text)
 		return nil
 	case kindBytes:
@@ -172,10 +174,10 @@ func (s *Scanner) quoted() (text []byte, err error) {
 func (t *Table) AppendChangedColumns(dst []int, was, now []byte) []int {
 	for i := 0; i < len(t.columns) && !bytes.Equal(was, now); i++ {
 		was, now = was[len(t.columns[i].prefix):], now[len(t.columns[i].prefix):]
-		old := was[:documentLen(was)]
+		old := was[:ends.OfJSON(was, 1)]
 		n := len(old)
 		if !bytes.HasPrefix(now, was[:n+1]) { // with what ends the value
-			dst, n = append(dst, i), documentLen(now)
+			dst, n = append(dst, i), ends.OfJSON(now, 1)
 		}
 		was, now = was[len(old):], now[n:]
 	}

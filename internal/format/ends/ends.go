@@ -1,6 +1,6 @@
-package delta
-
-// These find where a value ends in a line, a word of eight bytes at a time. They check nothing, and return some length for any bytes.
+// Package ends finds where a value ends in a line of CSV or JSON, a word of eight bytes at a time.
+// It checks nothing, and returns some length for any bytes.
+package ends
 
 import (
 	"bytes"
@@ -49,15 +49,15 @@ func (s quoteScan) next(word uint64) (_ quoteScan, quoted uint64) {
 // inLongText reports whether a search for the next quote is likely to be quicker than more words.
 func (s quoteScan) inLongText() bool { return s.plain >= 4 && s.open == 1 }
 
-// csvLen returns the length of the field that text begins with.
-func csvLen(text []byte) int {
+// OfCSV returns the length of the field that text begins with.
+func OfCSV(text []byte) int {
 	if len(text) == 0 || text[0] != '"' {
-		return lenUpTo(text, ',')
+		return UpTo(text, ',')
 	}
 	var scan quoteScan
 	for at := 0; at < len(text); at += 8 {
 		if scan.inLongText() {
-			at += lenUpTo(text[at:], '"')
+			at += UpTo(text[at:], '"')
 		}
 		word, quoted := wordAt(text, at), uint64(0)
 		scan, quoted = scan.next(word)
@@ -68,8 +68,8 @@ func csvLen(text []byte) int {
 	return len(text)
 }
 
-// nestedLen is [jsonLen] for an object or array whose quotes are single.
-func nestedLen(text []byte) int {
+// ofNested is [OfJSON] for an object or array whose quotes are single.
+func ofNested(text []byte) int {
 	var scan quoteScan
 words:
 	for at, depth := 0, 0; at < len(text); at += 8 {
@@ -100,8 +100,8 @@ words:
 	return len(text)
 }
 
-// lenUpTo looks at the first few words itself, since most values are so short that a call would cost more.
-func lenUpTo(text []byte, end byte) int {
+// UpTo returns how many bytes come before the first that is end. It looks at the first few words itself, since most values are so short that a call would cost more.
+func UpTo(text []byte, end byte) int {
 	const short = 24
 	at := 0
 	for ; at < short && at+8 <= len(text); at += 8 {
@@ -115,9 +115,9 @@ func lenUpTo(text []byte, end byte) int {
 	return len(text)
 }
 
-// afterName returns where the first mention of a member's name ends, or -1. It seeks the name's colon and its
+// OfName returns where the first mention of a member's name ends, or -1. It seeks the name's colon and its
 // first letter together, eight places at a time. Either by itself is so common in JSON that [bytes.Index] takes thrice as long.
-func afterName(text []byte, name string, quoteBytes int) int {
+func OfName(text []byte, name string, quoteBytes int) int {
 	letter, last, at := min(quoteBytes, len(name)-1), len(name)-1, 0
 	letters, colons := ones*uint64(name[letter]), ones*uint64(name[last])
 	for ; at+last+8 <= len(text); at += 8 {
@@ -136,15 +136,15 @@ func afterName(text []byte, name string, quoteBytes int) int {
 	return -1
 }
 
-// jsonLen returns the length of the value that text begins with, in which each quote takes quoteBytes.
-func jsonLen(text []byte, quoteBytes int) int {
+// OfJSON returns the length of the value that text begins with, in which each quote takes quoteBytes.
+func OfJSON(text []byte, quoteBytes int) int {
 	if quoteBytes == 1 && len(text) > 0 && text[0]|0x20 == '{' {
-		return nestedLen(text)
+		return ofNested(text)
 	}
 	for at, depth := 0, 0; at < len(text); at++ {
 		switch text[at] {
 		case '"':
-			at += stringLen(text[at:], quoteBytes) - 1
+			at += OfString(text[at:], quoteBytes) - 1
 			if depth == 0 {
 				return at + 1
 			}
@@ -164,13 +164,13 @@ func jsonLen(text []byte, quoteBytes int) int {
 	return len(text)
 }
 
-// stringLen is [jsonLen] for a string.
-func stringLen(text []byte, quoteBytes int) int { return restOfString(text, quoteBytes, quoteBytes) }
+// OfString is [OfJSON] for a string.
+func OfString(text []byte, quoteBytes int) int { return restOfString(text, quoteBytes, quoteBytes) }
 
 // restOfString returns where a string ends, given a place in it that is not within an escape.
 func restOfString(text []byte, from, quoteBytes int) int {
 	for at := from; at < len(text); at += quoteBytes {
-		at += lenUpTo(text[at:], '"')
+		at += UpTo(text[at:], '"')
 		escapes := 0
 		for at-escapes > from && text[at-1-escapes] == '\\' {
 			escapes++

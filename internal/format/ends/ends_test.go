@@ -1,4 +1,4 @@
-package delta
+package ends
 
 import (
 	"bytes"
@@ -33,7 +33,7 @@ func TestAValueEndsWhereItsWriterEndedIt(t *testing.T) {
 		value, after := must.Get(json.Marshal(awkwardValue(r, 3))), []string{"", "," + awkwardText(r)}[r.IntN(2)]
 		doubled := bytes.ReplaceAll(value, []byte(`"`), []byte(`""`))
 		field := `"` + strings.ReplaceAll(awkwardText(r), `"`, `""`) + `"`
-		if jsonLen([]byte(string(value)+after), 1) != len(value) || jsonLen([]byte(string(doubled)+after), 2) != len(doubled) || csvLen([]byte(field+after)) != len(field) {
+		if OfJSON([]byte(string(value)+after), 1) != len(value) || OfJSON([]byte(string(doubled)+after), 2) != len(doubled) || OfCSV([]byte(field+after)) != len(field) {
 			t.Fatalf("the end of %s or of %s was missed before %s", value, field, after)
 		}
 	}
@@ -44,7 +44,7 @@ func FuzzAnyBytesHaveSomeLength(f *testing.F) {
 	f.Add([]byte(`"` + strings.Repeat("long ", 9)))
 	f.Add([]byte(`["` + strings.Repeat("long ", 9)))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		for _, n := range []int{csvLen(text), jsonLen(text, 1), jsonLen(text, 2)} {
+		for _, n := range []int{OfCSV(text), OfJSON(text, 1), OfJSON(text, 2)} {
 			must.Equal(t, "it is within the text", 0 <= n && n <= len(text), true)
 		}
 	})
