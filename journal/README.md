@@ -113,6 +113,7 @@ Some entries keep words that the code and the manual no longer use.
 | [retiring-ranges](retiring-ranges.md) | Replacing empty neighbours by one range | |
 | [purging-rows](purging-rows.md) | `rows delete`, and giving the disk back after it | |
 | [crowded-ranges](crowded-ranges.md) | Keeping a hot or stuck range from delaying others | |
+| [even-leaders](even-leaders.md) | Leaderships by what each machine can do, so that sparing one node overloads no other | |
 | [slow-machines](slow-machines.md) | Finding a slow machine, and taking its leaderships, majorities and calls | |
 | [dedicated-leaders](dedicated-leaders.md) | Why the meta leader of a large cluster, and the leader of a very hot range, lead nothing else | |
 | [slow-commits](slow-commits.md) | Keeping a slow cluster from making more work for itself | |
@@ -184,6 +185,7 @@ Some entries keep words that the code and the manual no longer use.
 | [raft-log](raft-log.md) | One log for all of a node's Raft groups | |
 | [patches](patches.md) | Storing a write as the cells that it changed | |
 | [blob-files](blob-files.md) | Keeping long rows out of compactions | **Blob files**, which were never released |
+| [apply-workers](apply-workers.md) | Why writes waited seconds on nodes with idle cores | |
 | [reading-ahead](reading-ahead.md) | Reading the cold rows of many writes at once | |
 | [write-buffer](write-buffer.md) | A buffer between each replica and the store | |
 | [row-cache](row-cache.md), [old-rows](old-rows.md) | Finding the row that a write replaces | **`fastcache`**, by [a ring](rows-in-place.md) |

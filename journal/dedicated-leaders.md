@@ -24,6 +24,8 @@ The reads have another cause. Their time follows each machine's stolen CPU, from
 **From 12 storage nodes on, the meta group and any range with over 1.25 times the mean node's load each weigh more than all ranges together.** The usual balancing does the rest.
 It hands those leaders' other ranges away, and gives them one only if no other voter is fit to lead. The meta group itself is never handed over for this.
 
+**The meta group has since been made [lighter](even-leaders.md),** so that its leader stands in for an overloaded neighbour.
+
 The meta group's weight depends only on the cluster's size, so it cannot flap. A range that cools to just under the limit still fills its node, so nothing comes back.
 
 ## Measured

@@ -38,5 +38,5 @@ and spreading a new table took up to a third more copies. Now only a set above t
 ## The rules at cluster version 6
 
 Each range is placed on three neighbours in a ring of the storage nodes, so that a node has few Raft peers. Where there are [zones](../docs/operations.md#zones) or 20 nodes, a short list of trios takes the ring's place, and a node has about eight peers.
-The meta leader first demotes silent voters and replaces missing replicas. Then it balances each table to within a twentieth, more slowly while partners download, and hands leaderships from busy nodes to quieter ones. From 12 storage nodes on, the meta leader and the leader of a very hot range lead nothing else.
+The meta leader first demotes silent voters and replaces missing replicas. Then it balances each table to within a twentieth, more slowly while partners download, and hands leaderships from busy nodes to quieter ones. From 12 storage nodes on, the meta leader and the leader of a very hot range lead nothing else, though the former [stands in](even-leaders.md) for an overloaded neighbour.
 A node deletes a replica only once a majority of the remaining members say that they know it has left.

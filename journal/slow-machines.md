@@ -36,7 +36,7 @@ On virtual time, a meta leader whose syncs took 50 ms led nothing after 5.9 s. T
 ## The rules at cluster version 6
 
 A storage node is *slow* if requests wait for it to run, for its syncs, or for a round trip to its nearest peer, 10 ms longer than three times what is usual among the others.
-Stoppages count by the time that requests lose in them, from the second one on, so a disk that stalls for half a second in every five is slow. So is a virtual machine whose host withholds a fifth more of the CPU time that it wants than twice the usual share.
+Stoppages count by the time that requests lose in them, from the second one on, so a disk that stalls for half a second in every five is slow. So is a virtual machine whose host withholds three tenths more of the CPU time that it wants than twice the usual share. One that loses less [leads less](even-leaders.md).
 
 Stalls are measured only under live traffic, and during a load nothing counts without that. Each slow node raises the limit for the next by a quarter, and fewer than half are ever slow. Cores that the node's own work fills do not count.
 

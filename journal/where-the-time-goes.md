@@ -199,9 +199,9 @@ The night was void, since both baselines were uneven, but its latencies are far 
 |---|---|---|
 | 390 to 420 | Reads took seconds, or were not sent. | 64% of one storage node, and 35 to 59% of three of the load's machines |
 | 580 to 655 | Over 1% of the writes were refused. | 44% and 22% of two storage nodes, and 30 to 42% of three of the load's machines |
-| 940 to 985 | The same | **Under 20% of every storage node and every machine of the load** |
+| 940 to 985 | The same | 20 to 42% of one storage node, which we had first overlooked |
 
-So the hosts may explain the first two, and **nothing yet explains the third.** We took no profile then. The hottest range is the first place to look.
+The causes were [uneven leaders](even-leaders.md) and [too few workers to apply their entries](apply-workers.md).
 
 ## Where a delayed request waits
 
