@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -13,15 +12,14 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/piece"
-	"github.com/quarrytide/tidemark/internal/export/sorted"
 	"github.com/quarrytide/tidemark/internal/export/standing"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// keptMeasurements bounds the answers that a node remembers. Most are a few hundred bytes. They
+// keptMeasurements bounds the answers that a node remembers. Most take about two hundred bytes. They
 // serve a node that takes over a measurement, lists of pieces, and later exports of the same slice.
-const keptMeasurements = 32 << 10
+const keptMeasurements = 96 << 10
 
 var errSurplus = errors.New("there are more rows than their totals say")
 
@@ -32,6 +30,12 @@ type measurementID struct {
 	from   base.Key
 }
 
+// measurement is that answer.
+type measurement struct {
+	runs []piece.Run
+	end  base.Key
+}
+
 // FurtherBytes is how much of a recipe's rows an answer may have, and still go on to a further section.
 // A small slice has a few kilobytes in each, which take far less time than a request does.
 const FurtherBytes = 2 << 20
@@ -39,8 +43,10 @@ const FurtherBytes = 2 << 20
 // furtherTime is how long an answer may have taken, and still wait for a further section to be sorted. That is mostly quicker than another request, which would list all further sections again.
 const furtherTime = 500 * time.Millisecond
 
-// indexedRanks is how many ranks earlier a slice is measured from an index. All slices together then take about as long as the fold that they share, so it is as early as that.
+// indexedRanks is how many ranks earlier a slice is measured from an index. All slices together then take about as long as the fold that they share, which is as much earlier than a sort.
 const indexedRanks = 10
+
+func indexedRank(rank wait.Rank) wait.Rank { return max(rank, indexedRanks) - indexedRanks }
 
 var errNotSorted = errors.New("the section has yet to be sorted")
 
@@ -83,7 +89,7 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, at *desk, maySort bool, b *piece.Buffer) (res piece.Result, err error) {
 	id := measurementID{req.TS, req.Recipe, req.From}
 	if known, ok := s.measurements.Get(id); ok && req.Measure {
-		return known, nil
+		return piece.Result{Measured: known.runs, End: known.end}, nil
 	}
 	listing, giveUp := context.WithCancel(ctx)
 	defer giveUp()
@@ -102,7 +108,7 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, at *desk, ma
 		s.sortAhead(ctx, req)
 	}
 	if req.Measure && !slices.ContainsFunc(batches, func(b batch) bool { return !b.isIndexed(recipe) }) {
-		ctx = wait.WithRank(ctx, max(wait.RankIn(ctx), indexedRanks)-indexedRanks)
+		ctx = wait.WithRank(ctx, indexedRank(wait.RankIn(ctx)))
 	}
 	table, measuring := recipe.Table(), s.pacer.NewMeter(pace.Measuring)
 	var to taker
@@ -138,110 +144,7 @@ func (s *Supplier) deriveIn(ctx context.Context, req piece.Request, at *desk, ma
 		}
 	}
 	if req.Measure {
-		s.measurements.Add(id, res)
+		s.measurements.Add(id, measurement{res.Measured, res.End})
 	}
 	return res, measuring.Finish(ctx)
-}
-
-// batch is consecutive pieces of a table, which are sorted together.
-type batch struct {
-	base.Extent
-	section    *layout.Tiling
-	first, end int // its pieces in that
-
-	onto      *standing.File // if not nil, the sorted batch has only the rows that this lacks
-	stretches []stretch      // take the place of its pieces and totals, for a recipe of changes
-}
-
-func (b batch) id(ts base.Timestamp, recipe *Recipe) sortedID {
-	id := sortedID{ts: ts, span: b.Span, order: recipe.orderName}
-	if b.onto != nil {
-		id.onto = b.onto.Name
-	}
-	return id
-}
-
-// isIndexed reports whether the standing copy has the totals of a recipe's rows, apart from those that have changed.
-func (b batch) isIndexed(recipe *Recipe) bool {
-	return b.onto != nil && slices.Contains(b.onto.Projections, recipe.projection)
-}
-
-func (b batch) pieces(yield func(base.Extent) bool) {
-	for i := b.first; i < b.end; i++ {
-		if p := b.section.Extent(i); p.Totals.Rows > 0 && !yield(p) {
-			return
-		}
-	}
-}
-
-// numbers bounds the places in the batch of the rows in a span.
-func (b batch) numbers(span base.Span) (first, end int64) {
-	if b.stretches != nil {
-		return 0, math.MaxInt64
-	}
-	for p := range b.pieces {
-		if p.Span.End <= span.Start {
-			first += p.Totals.Rows
-		}
-		if p.Span.Start < span.End {
-			end += p.Totals.Rows
-		}
-	}
-	return first, end
-}
-
-// batchesOf returns the batches that a request's rows are in. They leave out the pieces in which its
-// recipe selects no key. Otherwise they depend only on the section and the standing copy, so that different recipes share them.
-func (s *Supplier) batchesOf(ctx context.Context, req piece.Request) (_ *Recipe, wanted []batch, _ error) {
-	recipe, sections, err := s.recipeAt(ctx, req.TS, req.From.Table(), req.Recipe)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer pace.Waiting(ctx)()
-	section := sections.Extent(sections.Holding(req.From))
-	pieces, err := s.piecesToSort(ctx, req, recipe, later, section)
-	if err != nil {
-		return nil, nil, err
-	}
-	if recipe.since != 0 {
-		wanted, err = s.changedBatches(ctx, req, recipe, section.Span, pieces)
-		return recipe, wanted, err
-	}
-	var current batch
-	var end int64
-	finish := func() {
-		if current.Span.Overlaps(req.Rest()) {
-			wanted = append(wanted, current)
-		}
-		current = batch{}
-	}
-	files := s.standing.Overlapping(recipe.kind, section.Span)
-	for i := range pieces.Len() {
-		p := pieces.Extent(i)
-		if p.Totals.Rows == 0 {
-			continue
-		}
-		has, onto := recipe.mayHave(p), fileWith(files, req.TS, p)
-		if onto != current.onto {
-			finish()
-		}
-		if has {
-			if current.section == nil {
-				current.Span, current.section, current.first, current.onto = p.Span, pieces, i, onto
-			}
-			current.Span.End, current.end = p.Span.End, i+1
-			current.Totals.Add(p.Totals)
-		}
-		start := end
-		end += sorted.Weight(p.Totals)
-		full := end/sorted.BatchBytes != start/sorted.BatchBytes
-		if onto != nil { // a file is one batch, unless its keys have gained many rows
-			full = sorted.Weight(current.Totals) > sorted.Weight(onto.Totals)+sorted.BatchBytes
-		}
-		if !has || full {
-			finish()
-		}
-	}
-	finish()
-	return recipe, wanted, nil
 }

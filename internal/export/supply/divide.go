@@ -64,7 +64,7 @@ func (s *Supplier) piecesToSort(ctx context.Context, req piece.Request, recipe *
 		return int64(recipe.Source().Places().Width() - table.At(p.Revision).Places().Width())
 	}
 	outgrown := func(p base.Extent) bool { return 2*added(p)*p.Totals.Rows > sorted.Weight(p.Totals) }
-	if err != nil || !slices.ContainsFunc(listed.Extents(), outgrown) {
+	if err != nil || recipe.Source().Revision() == 0 || !slices.ContainsFunc(listed.Extents(), outgrown) {
 		return listed, err
 	}
 	return s.layouts.Recounted(ctx, at, section.Span, recipe.Source().Revision(), func(ctx context.Context) (all []base.Extent, err error) {

@@ -15,8 +15,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// A node remembers so many directories of sorted batches, of up to so many bytes. A small slice's own rows in a sorted batch are often shorter than its directory.
-const keptDirectories, keptDirectoryBytes = 1024, 128 << 10
+// A node remembers so many directories of sorted batches, of up to so many bytes, or one part in directoryPart of its longest file. A small slice's own rows in a sorted batch are often shorter than its directory.
+const keptDirectories, keptDirectoryBytes, directoryPart = 1024, 128 << 10, 512
 
 // sortedID names a sorted batch.
 type sortedID struct {
@@ -122,7 +122,7 @@ func (s *Supplier) loadBins(ctx context.Context, req piece.Request, recipe *Reci
 	pick := func(directory []byte) (patch.Layout, error) {
 		if directory != nil {
 			known = sorted.ReadDirectory(directory)
-			if len(directory) <= keptDirectoryBytes {
+			if int64(len(directory)) <= max(keptDirectoryBytes, s.fileSizes.bytes/directoryPart) {
 				s.directories.Add(id, known)
 			}
 		}

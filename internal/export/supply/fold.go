@@ -12,7 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-// mostFoldedBytes bounds the rows of an instant that a file may lack, and so the memory in which they are sorted.
+// mostFoldedBytes bounds the rows of an instant that a file may lack, unless half of its own are more, and so the memory in which they are sorted.
 const mostFoldedBytes = 2 * sorted.BatchBytes
 
 var (
@@ -109,7 +109,7 @@ func (f *folder) fold(ctx context.Context, req piece.Request) (folded bool, _ er
 func (f *folder) merge(ctx context.Context, req piece.Request) (inherited int64, err error) {
 	add := tallying(f.table, req.Format, &req.Done, func(row schema.Row) error {
 		f.added += len(row)
-		if f.added > mostFoldedBytes {
+		if int64(f.added) > max(mostFoldedBytes, f.onto.RowBytes/2) {
 			return errOutdated
 		}
 		return f.add(row)

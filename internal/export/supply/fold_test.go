@@ -63,3 +63,16 @@ func TestALogAndThenItsFileAreDiscardedUnlessTheirRowsMatchTheInstantsTotals(t *
 		must.Equal(t, "the file is gone", errors.Is(err, standing.ErrGone) && s.standing.Bytes() == 0, !sound)
 	}
 }
+
+func TestANodeWithFewCoresHasLongerFilesInNoMoreMemory(t *testing.T) {
+	for _, limit := range []int64{memory.LeastLimit, 1 << 30, 2 << 30, 8 << 30} {
+		scale := must.Get(memory.NewPlan(64<<30, limit, 0)).Scale
+		many := fileSizesFor(scale, 32)
+		for slots := int64(1); slots < 32; slots++ {
+			if few := fileSizesFor(scale, slots); few.builders > slots || few.bytes < many.bytes || few.builders*few.bytes > many.builders*many.bytes {
+				t.Errorf("with %d MiB, %d slots have %+v, and 32 have %+v", limit>>20, slots, few, many)
+			}
+		}
+	}
+	must.Equal(t, "with three slots", fileSizesFor(memory.Scale{}, 3), fileSizes{3, 640 << 20 / 3})
+}

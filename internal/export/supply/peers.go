@@ -104,7 +104,7 @@ func (p *peers) exchange(ctx, caller context.Context, node meta.Node, path strin
 		var more time.Duration
 		if answer.begun.Load() { // frames come at the pace of the peer's governor, with no words between them
 			more = stuckAfter
-		} else if time.Since(began) > longWait {
+		} else if time.Since(began) > longWait || path == derivePath { // another node would have to sort the section again
 			more = longPatience
 		}
 		if reads := answer.reads.Load(); !p.outwait(ctx, node.ID, more, func() bool { return answer.reads.Load() != reads }) {

@@ -93,6 +93,7 @@ func (s *Supplier) Prune(v *meta.View, now time.Time) {
 	s.pruneStanding(v)
 	if len(d) == 0 {
 		s.standing.CloseIdle()
+		s.batchings.Purge()
 	}
 	s.cache.Retain(func(is cache.Info) bool {
 		if is.Piece.Recipe != "" || is.Piece.SortedBy != "" { // no other instant builds on it

@@ -86,6 +86,9 @@ func (s *Supplier) sort(ctx context.Context, ts base.Timestamp, recipe *Recipe, 
 		if v, err := s.source.View(); err == nil && recipe.order != nil && v.IsReady(ts, from.Span.Start.Table()) {
 			ctx = wait.WithRank(ctx, wait.RankOf(v.Pinned(ts, from.Span.Start.Table()).Totals.In[base.NDJSON].Bytes/sharingSlices))
 		}
+		if from.onto != nil && from.onto.Log() != nil {
+			ctx = wait.WithRank(ctx, indexedRank(wait.RankIn(ctx)))
+		}
 		if err := s.total(ctx, ts, recipe, from); err != nil {
 			return nil, err
 		}

@@ -35,8 +35,8 @@ const (
 	mostBuilders, lostBuilders = 10, 1
 	// Beside other work, one is built at a time for each so many slots.
 	slotsPerBuilder = 3
-	// mostFileBytes is the [sorted.Weight] of a file where memory is ample. In a shorter one most tenants have too few rows to pack well, or to repay opening it.
-	mostFileBytes = 64 << 20
+	// usualFileBytes is the [sorted.Weight] of a file where memory and cores are ample, and mostFileBytes is that of a whole range.
+	usualFileBytes, mostFileBytes = 64 << 20, 256 << 20
 	// mostPostponed is how long upkeep waits for a table's exports to end. Some tables always have one.
 	mostPostponed = 3 * time.Hour
 )
@@ -47,6 +47,16 @@ var (
 
 	spareBuilders memory.Shelf[standing.Builder]
 )
+
+// fileSizes says how many files a node may build at once, and how long each may be.
+type fileSizes struct{ builders, bytes int64 }
+
+// fileSizesFor gives the memory of the builders that a node has no slots for to the others. Every slice reads each file twice, and for most that costs more than their rows do.
+func fileSizesFor(scale memory.Scale, slots int64) fileSizes {
+	room := scale.Less(mostBuilders, lostBuilders)
+	builders := min(room, slots)
+	return fileSizes{builders, min(max(scale.Bytes(usualFileBytes)*room/builders, sorted.BatchBytes), mostFileBytes)}
+}
 
 // KeepStanding builds the standing copies that grants call for, and keeps them fresh, until ctx ends.
 func (s *Supplier) KeepStanding(ctx context.Context) {
@@ -82,7 +92,7 @@ func (s *Supplier) builders() int {
 	if v, err := s.source.View(); err != nil || s.pacer.Limited() || hasExports(v) {
 		share /= slotsPerBuilder
 	}
-	return int(max(1, min(share, s.mostBuilders)))
+	return int(max(1, min(share, s.fileSizes.builders)))
 }
 
 func hasExports(v *meta.View) bool {
@@ -127,7 +137,7 @@ func (k *keeper) survey() ([]upkeep, error) {
 		return nil, err
 	}
 	slices.SortFunc(observed, func(a, b base.Span) int { return strings.Compare(string(a.Start), string(b.Start)) })
-	by := standing.Surveyor{Now: time.Now(), Patience: standing.Patience(k.textBytes), FileBytes: k.standingFileBytes}
+	by := standing.Surveyor{Now: time.Now(), Patience: standing.Patience(k.textBytes), FileBytes: k.fileSizes.bytes}
 	plans, expired, busySince := standing.Plans(v, by.Now), map[*standing.File]bool{}, map[standing.Kind]time.Time{}
 	var logs, served, spare []upkeep
 	var textBytes int64
@@ -267,7 +277,7 @@ func (k *keeper) build(ctx context.Context, job upkeep, log *standing.Log) error
 	builder.Begin(job.plan, job.Extent, asColumns)
 	building := s.pacer.NewMeter(pace.Standing)
 	err := s.follow(job, log, func(_ base.Totals, rows render.Rows) error {
-		room := int(s.standingFileBytes) + sorted.BatchBytes
+		room := int(s.fileSizes.bytes) + sorted.BatchBytes
 		return rows.Scan(job.Span, nil, func(version base.Timestamp, row schema.Row) error {
 			builder.Add(version, row)
 			room -= len(row)

@@ -86,20 +86,19 @@ const maxBorrowedBytes = 256 << 20
 
 // Supplier gets pieces for its node's clients, and for its peers.
 type Supplier struct {
-	source            Source
-	renderer          *render.Renderer
-	pacer             *pace.Pacer
-	metrics           *metrics.Set
-	log               *slog.Logger
-	cache             *cache.Cache // of the pieces whose home this is
-	borrowed          *cache.Cache // of other homes' pieces, while clients pass through them
-	standing          *standing.Files
-	background        *cache.BackgroundWriter // of those
-	standingFileBytes int64
-	mostBuilders      int64
-	peers             *peers
-	closed            atomic.Bool
-	layouts           *layout.Layouts
+	source     Source
+	renderer   *render.Renderer
+	pacer      *pace.Pacer
+	metrics    *metrics.Set
+	log        *slog.Logger
+	cache      *cache.Cache // of the pieces whose home this is
+	borrowed   *cache.Cache // of other homes' pieces, while clients pass through them
+	standing   *standing.Files
+	background *cache.BackgroundWriter // of those
+	fileSizes  fileSizes
+	peers      *peers
+	closed     atomic.Bool
+	layouts    *layout.Layouts
 
 	awaited, awaitedHomes awaited // of replicas, and of sections' homes
 	conditions            conditions
@@ -116,7 +115,8 @@ type Supplier struct {
 	descriptions      *lru.Cache[partID, piece.Encoded]
 	directories       *lru.Cache[sortedID, sorted.Directory]
 	places            *lru.Cache[pieceAt, rowNumbers]
-	measurements      *lru.Cache[measurementID, piece.Result]
+	measurements      *lru.Cache[measurementID, measurement]
+	batchings         *lru.Cache[batchingID, *batching]
 }
 
 // New returns a supplier with empty caches, and registers its handlers for peers.
@@ -137,7 +137,11 @@ func New(cfg Config) (*Supplier, error) {
 	if err != nil {
 		return nil, err
 	}
-	measurements, err := lru.New[measurementID, piece.Result](cfg.Memory.Count(keptMeasurements))
+	measurements, err := lru.New[measurementID, measurement](cfg.Memory.Count(keptMeasurements))
+	if err != nil {
+		return nil, err
+	}
+	batchings, err := lru.New[batchingID, *batching](cfg.Memory.Count(keptBatchings))
 	if err != nil {
 		return nil, err
 	}
@@ -156,11 +160,11 @@ func New(cfg Config) (*Supplier, error) {
 	s := &Supplier{
 		descriptions: descriptions, encoding: piece.LanesOf(render.Slots(cfg.Memory)), holding: piece.LanesOf(heldPerSlot * render.Slots(cfg.Memory)),
 		source: cfg.Source, renderer: cfg.Renderer, pacer: cfg.Pacer, metrics: cfg.Metrics, log: cfg.Logger,
-		cache: own, borrowed: borrowed, standing: files, background: &cache.BackgroundWriter{Pacer: cfg.Pacer}, standingFileBytes: max(cfg.Memory.Bytes(mostFileBytes), sorted.BatchBytes),
-		mostBuilders: cfg.Memory.Less(mostBuilders, lostBuilders), helped: wait.NewLine(helpedPerSlot * render.Slots(cfg.Memory)),
-		peers: &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
-		calls: callLimits{self: cfg.Source.Self, slots: render.Slots(cfg.Memory), lines: map[callKind]*callLine{}}, sortingAhead: sortingSections{all: map[sortedID]bool{}},
-		sorting: newSortingLanes(cfg.Memory), measurements: measurements, directories: directories, places: places,
+		cache: own, borrowed: borrowed, standing: files, background: &cache.BackgroundWriter{Pacer: cfg.Pacer}, fileSizes: fileSizesFor(cfg.Memory, render.Slots(cfg.Memory)),
+		helped: wait.NewLine(helpedPerSlot * render.Slots(cfg.Memory)),
+		peers:  &peers{client: cfg.Peers, live: cfg.Source.LiveNodes},
+		calls:  callLimits{self: cfg.Source.Self, slots: render.Slots(cfg.Memory), lines: map[callKind]*callLine{}}, sortingAhead: sortingSections{all: map[sortedID]bool{}},
+		sorting: newSortingLanes(cfg.Memory), measurements: measurements, batchings: batchings, directories: directories, places: places,
 	}
 	s.stuckLooks.Interval = keepAliveEvery
 	s.layouts = layout.New(listing{s}, cfg.Memory)
