@@ -98,7 +98,7 @@ type download struct {
 	watch     *watch
 	begun     bool // there has been a write
 	writing   atomic.Bool
-	delivered uint64 // at the last poll
+	delivered uint64 // at the last poll during a write
 	// stalledSince is nil unless a write has been blocked for a while, and the client has taken nothing meanwhile.
 	stalledSince atomic.Pointer[time.Time]
 }
@@ -223,9 +223,12 @@ func (d *download) onClientTime(ctx context.Context, write func() error) error {
 
 func (d *download) poll() bool {
 	d.reader.makeRoom()
-	before := d.delivered
-	d.delivered = d.client.Delivered()
-	active := !d.writing.Load() || d.delivered != before
+	active := true
+	if d.writing.Load() { // the count costs a system call, and a thousand downloads may be waiting for their pieces
+		before := d.delivered
+		d.delivered = d.client.Delivered()
+		active = d.delivered != before
+	}
 	if active {
 		d.stalledSince.Store(nil)
 	} else {

@@ -24,7 +24,15 @@ var errUnwanted = errors.New("no export needs the piece any more")
 func (s *Supplier) detach(caller context.Context, req piece.Request) (_ context.Context, end func()) {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(caller))
 	stop := context.AfterFunc(caller, func() {
-		for s.wanted(req) {
+		var seen *meta.View
+		for !s.closed.Load() {
+			// The work has the benefit of the doubt while the node has no view.
+			if v, err := s.source.View(); err == nil && v != seen {
+				if !isWanted(v, req) {
+					break
+				}
+				seen = v
+			}
 			if wait.For(ctx, wantedEvery) != nil {
 				return
 			}
@@ -39,16 +47,11 @@ func (s *Supplier) detach(caller context.Context, req piece.Request) (_ context.
 	}
 }
 
-// wanted gives a piece the benefit of the doubt while the node has no view.
-func (s *Supplier) wanted(req piece.Request) bool {
-	if s.closed.Load() {
-		return false
-	}
-	v, err := s.source.View()
+func isWanted(v *meta.View, req piece.Request) bool {
 	reads := func(e *meta.Export) bool {
 		return e.TS == req.TS && e.Table == req.Span.Start.Table() && serves(req.Piece(), e.RecipeID())
 	}
-	return err != nil || !v.Released(req.TS, req.Span) && v.FindServed(reads) != nil
+	return !v.Released(req.TS, req.Span) && v.FindServed(reads) != nil
 }
 
 // detached makes a fill outlast its caller's context. It still runs on the caller's goroutine, and in the caller's buffer, which bounds how many there are.
