@@ -172,6 +172,8 @@ func (l *Leader) snapshotFor(ctx context.Context, c meta.Claim) (string, *base.E
 			refusal := base.Errorf(base.Unavailable, "schedule %q has yet to take the snapshot that is due: %v", s.Name, err)
 			if _, f := l.sourceOfSchedule(s.Name); f != nil && f.Position.Time.Before(due) {
 				refusal.Message = fmt.Sprintf("schedule %q has yet to take the snapshot that is due, since the follower of source %q has not come to its time", s.Name, f.Name)
+			} else if f != nil && f.Position.Time.After(due) {
+				refusal.Message = fmt.Sprintf("schedule %q has no snapshot for %s, since source %q was being copied then: wait for the next", s.Name, due.UTC().Format(time.RFC3339), f.Name)
 			}
 			if cause := base.AsError(err); cause.Code == base.Busy {
 				refusal.Code, refusal.RetryAfter = base.Busy, cause.RetryAfter

@@ -38,6 +38,9 @@ func TestRandomLives(t *testing.T) {
 				if seed%2 == 0 { // in the other lives, all ranges can go to sleep
 					c.check(c.Clients.ChangeColumns())
 				}
+				if seed%4 == 0 {
+					c.Clients.FollowSource()
+				}
 				c.Live(*length, episodes)
 			})
 			if len(outcome.Stuck) > 0 && outcome.Logged.Of("cannot go on") == 0 {

@@ -175,6 +175,9 @@ func (s *server) releaseSource(c *call) error {
 	if err != nil {
 		return base.Errorf(base.OutcomeUnknown, "the request stands, but the source could not be read: %v", err)
 	}
+	if release.Force {
+		s.audit(c, auditedSteps[meta.Release], "source", release.Name, "lsn", report.Following.Position.LSN.String(), "whole", !report.Following.Split)
+	}
 	return c.reply(http.StatusOK, client.SourceRelease{Released: report.Source.Released, Source: new(describeSource(report))})
 }
 
