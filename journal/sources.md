@@ -41,7 +41,31 @@ The model was written after the first draft of the rules and before any of it ra
 
 A follower's commits cannot be pipelined. The verdicts could be chained by position, but a batch would then hold its locks while it waited for the one before, and its updates could not see that one's inserts. A split gives more parallelism, for the price of one pin.
 
+## What the tests found
+
+The fault suite has followers of an imagined database, whose state at any position can be worked out. They keep deposing each other, and give up with writes on their way, while other clients check exports, scheduled snapshots and reads.
+Four storms on simulated machines checked 769 instants, and a run of six faults on real processes 74, all of them right. With the cut's check taken out, one storm reported 36 breaches.
+
+- **The reach first had a time as well as an LSN,** and a position had to pass both. But a split may be announced up to a schedule's time, and a successor's replay ends at the same LSN with the last transaction's own time. That would have been refused for good. This came from reading, while the fault suite's follower was being written.
+- **A request to follow that was held up on its way could depose the follower that had started since,** and leave the source with none. It is refused now, like a late deletion.
+- **A follower that was deposed just after a node had died was told that its outcome was unknown,** because its first try had met a dead connection. A resume changes nothing that its caller must know of, so the client now gives the refusal itself.
+- **A source that could never be whole again could only be deleted,** although its rows might be the last copy. `sources release --as-is` keeps them.
+
 ## What it costs
+
+Three nodes and the client shared four cores of a busy machine, with one range of two narrow columns and its files in memory. These are the medians of two runs.
+
+| Call | Ordinary table | Source |
+|---|--:|--:|
+| A commit of 10 rows | 1.3, 1.2 ms | 1.9, 2.3 ms |
+| Of 1,000 rows | 13.5, 15.5 ms | 18.0, 19.4 ms |
+| Of 10,000 rows | 115, 119 ms | 150, 124 ms |
+| A page of a scan | 1.6, 2.0 ms | 2.3, 2.4 ms |
+| A position with no rows | | 1.5, 1.1 ms |
+| A split with its pin, and its end | | 6.6, 6.3 ms; 99 ms at worst |
+
+The difference in commits is the second phase, which an ordinary write to one range does without. A follower's pin does not wait the usual 150 ms for other requests to share it.
+Four lanes wrote 66,000 and 70,000 rows a second, which is no more than serial commits did on those four cores. Parallel writes gain only where there are idle cores and several ranges.
 
 A follower waits for its hold and for its schedules' snapshots, and so for room for a pin. Nothing else ever waits for a source.
 After a recovery of the meta group every source is copied again, however large, since the last entries may be lost and the rows cannot say where they stand.
