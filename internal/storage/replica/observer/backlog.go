@@ -13,46 +13,18 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
-// While partners wait for a node's cores, its observers put off applying what they fetch, since a partner needs only the entries
-// up to its instant. They go on fetching, so they need no more of a voter's log than otherwise. See journal/passing-the-night.md.
 const (
-	// longestDelay is how long an entry may wait. It is well under the lag that raises an alert.
-	longestDelay = 20 * time.Second
-	// Once the cores are free, the delay shrinks this many times as fast as it grew. Dropping it at once would fill them again.
-	recoveryRate = 3
-	// maxBacklogBytes is what one core applies in about half a second, since a scan of a later instant must wait for that.
-	maxBacklogBytes = 1 << 20
-	// maxBacklogsBytes bounds those of all observers together.
-	maxBacklogsBytes = 64 << 20
+	// HoldTime is how long an observer waits for the effects of entries that it has fetched, unless a scan needs them or its source fails.
+	HoldTime = 3 * time.Second
 	// entryOverhead is about the memory that an entry takes besides its data.
 	entryOverhead = 48
 )
 
-// HoldTime is how long an observer waits for the effects of entries that it has fetched, unless a scan needs them or its voters are gone.
-const HoldTime = 3 * time.Second
-
-// delay is how long a node's observers now leave entries unapplied.
-type delay struct {
-	length time.Duration
-	at     time.Duration
-}
-
-func (d *delay) advance(now time.Duration, yield bool) {
-	if yield {
-		d.length = min(d.length+now-d.at, longestDelay)
-	} else {
-		d.length = max(d.length-recoveryRate*(now-d.at), 0)
-	}
-	d.at = now
-}
-
-// allowance says what may stay in a [backlog]. The zero value allows nothing.
+// allowance says what may stay in a [backlog]: with holds, the entries whose effects are expected, if they were fetched later than some time.
+// Their source bounds their bytes. The zero value allows nothing.
 type allowance struct {
-	after time.Duration // entries that were fetched later
-	bytes int
-	// With holds, so may entries whose effects are expected, if they were fetched later than heldAfter. Their source bounds their bytes.
-	holds     bool
-	heldAfter time.Duration
+	holds bool
+	after time.Duration
 }
 
 // backlog is an observer with the entries that it has fetched and has yet to apply.
@@ -159,13 +131,7 @@ func (b *backlog) awaitsEffects() bool {
 }
 
 func (b *backlog) exceeds(a allowance) bool {
-	switch {
-	case b.isEmpty():
-		return false
-	case a.holds && b.awaitsEffects():
-		return b.batches[0].fetchedAt <= a.heldAfter
-	}
-	return b.bytes > a.bytes || b.batches[0].fetchedAt <= a.after
+	return !b.isEmpty() && (!a.holds || !b.awaitsEffects() || b.batches[0].fetchedAt <= a.after)
 }
 
 // applyDownTo applies the oldest entries, or adopts their effects, until the rest may stay.

@@ -131,7 +131,6 @@ func play(steps []string) error {
 			answer.Entries = nil
 			b.add(answer, 1)
 		case "apply":
-			holding.after = 1
 			b.applyDownTo(holding)
 		case "scan":
 			b.applyDownTo(allowance{})

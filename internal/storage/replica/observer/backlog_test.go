@@ -1,6 +1,7 @@
 package observer
 
 import (
+	"context"
 	"log/slog"
 	"sync/atomic"
 	"testing"
@@ -15,34 +16,26 @@ import (
 )
 
 // busyNode is a [loneObserver] whose voters commit an entry every 100 ms, and keep only the last second of their logs.
+// They promise effects, and never send any.
 type busyNode struct {
 	*loneObserver
-	t                           *testing.T
-	began                       time.Time
-	entryBytes                  int
-	idle, split, votersHaveDied atomic.Bool
+	t                            *testing.T
+	began                        time.Time
+	hangs, fails, votersHaveDied atomic.Bool
 }
 
 const entriesPerSecond = 10
 
-func startBusyNode(t *testing.T, entryBytes int) (*busyNode, *Feed) {
-	n := &busyNode{loneObserver: &loneObserver{ctx: t.Context()}, t: t, began: time.Now(), entryBytes: entryBytes}
+func startBusyNode(t *testing.T) (*busyNode, *Feed) {
+	n := &busyNode{loneObserver: &loneObserver{ctx: t.Context()}, t: t, began: time.Now()}
 	return n, StartFeed(n, n, slog.New(slog.DiscardHandler))
 }
 
-func (n *busyNode) PartnersWait() bool       { return !n.idle.Load() }
 func (n *busyNode) Alive(base.NodeID) bool   { return !n.votersHaveDied.Load() }
 func (n *busyNode) Replicas() []Replica      { return []Replica{n} }
 func (n *busyNode) Holding(base.Key) Replica { return n }
 func (n *busyNode) committed() uint64 {
 	return uint64(time.Since(n.began) * entriesPerSecond / time.Second)
-}
-
-func (n *busyNode) Assigned() []base.Descriptor {
-	if n.split.Load() {
-		return []base.Descriptor{n.Descriptor(), {ID: 8}}
-	}
-	return []base.Descriptor{n.Descriptor()}
 }
 
 func (n *busyNode) Follow(entries []raftpb.Entry) {
@@ -57,14 +50,20 @@ func (n *busyNode) NewFrame() []byte {
 }
 
 func (n *busyNode) Ask(_ base.NodeID, frame []byte, _ time.Duration) ([]wire.Message, error) {
+	if n.hangs.Load() {
+		<-n.ctx.Done()
+	}
+	if n.hangs.Load() || n.fails.Load() {
+		return nil, context.DeadlineExceeded
+	}
 	_, _, questions, err := wire.Decode(nil, frame)
 	must.Do(err)
-	answer := wire.Message{Range: 7, Kind: wire.Tail, Message: raftpb.Message{Commit: n.committed()}}
+	answer := wire.Message{Range: 7, Kind: wire.Tail, Message: raftpb.Message{Commit: n.committed(), RejectHint: max(n.Progress(), 1)}}
 	if questions[0].Index+entriesPerSecond < answer.Commit {
 		return []wire.Message{{Range: 7, Kind: wire.TooOld}}, nil
 	}
 	for i := questions[0].Index + 1; i <= answer.Commit; i++ {
-		answer.Entries = append(answer.Entries, raftpb.Entry{Index: i, Data: make([]byte, n.entryBytes)})
+		answer.Entries = append(answer.Entries, raftpb.Entry{Index: i})
 	}
 	return []wire.Message{answer}, nil
 }
@@ -78,29 +77,19 @@ func (n *busyNode) mustLagAfter(wait time.Duration, seconds uint64) {
 	must.Equal(n.t, "removals", n.removed.Load(), 0)
 }
 
-func TestObserversMakeWayForPartnersAndNeedNoLongerALog(t *testing.T) {
+func TestEntriesWaitForTheirEffectsOnlyBrieflyAndNeedNoLongerALog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, feed := startBusyNode(t, 100)
-		n.mustLagAfter(10*time.Second, 10)
-		n.mustLagAfter(time.Minute, 20)
-		must.Equal(t, "the reported lag", feed.Lag().Truncate(time.Second), longestDelay)
-		n.idle.Store(true)
-		n.mustLagAfter(2*time.Second, 14)
-		n.mustLagAfter(5*time.Second, 0)
+		n, _ := startBusyNode(t)
+		n.mustLagAfter(HoldTime, 3)
+		n.mustLagAfter(time.Second/2, 0)
+		n.mustLagAfter(time.Second, 1)
 	})
 }
 
-func TestABacklogIsBoundedInBytes(t *testing.T) {
+func TestAScanWaitsForNoEffects(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, _ := startBusyNode(t, maxBacklogBytes/(3*entriesPerSecond))
-		n.mustLagAfter(10*time.Second, 3)
-	})
-}
-
-func TestAScanDoesNotWaitOutTheDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n, feed := startBusyNode(t, 100)
-		n.mustLagAfter(10*time.Second, 10)
+		n, feed := startBusyNode(t)
+		n.mustLagAfter(2*time.Second, 2)
 		asked := time.Now()
 		must.Equal(t, "whether there is an observer", feed.CatchUp(t.Context(), ""), true)
 		must.Equal(t, "the entries applied", n.Progress(), n.committed())
@@ -108,50 +97,23 @@ func TestAScanDoesNotWaitOutTheDelay(t *testing.T) {
 	})
 }
 
-func TestABacklogIsAppliedAfterASplitOrTheLossOfTheVoters(t *testing.T) {
-	for _, splits := range []bool{true, false} {
+func TestABacklogIsAppliedWhenItsSourceFailsOrItsNodeStops(t *testing.T) {
+	for name, event := range map[string]func(*busyNode, *Feed){
+		"the voters die":   func(n *busyNode, _ *Feed) { n.votersHaveDied.Store(true) },
+		"the source fails": func(n *busyNode, _ *Feed) { n.fails.Store(true) },
+		"the node stops while the source hangs": func(n *busyNode, feed *Feed) {
+			n.hangs.Store(true)
+			time.Sleep(2 * FetchEvery)
+			feed.ApplyAll()
+		},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			n, _ := startBusyNode(t, 100)
-			n.mustLagAfter(10*time.Second, 10)
-			committed := n.committed()
-			n.split.Store(splits)
-			n.votersHaveDied.Store(!splits)
-			time.Sleep(time.Second)
-			if n.Progress() < committed {
-				t.Errorf("it has applied %d entries of %d", n.Progress(), committed)
-			}
+			n, feed := startBusyNode(t)
+			n.mustLagAfter(2*time.Second, 2)
+			fetched := n.committed()
+			event(n, feed)
+			time.Sleep(3 * FetchEvery)
+			must.Equal(t, "the entries applied once "+name, n.Progress(), fetched)
 		})
 	}
-}
-
-// recordingNode is a [busyNode] whose source promises effects and never sends any. It may also hang.
-type recordingNode struct {
-	*busyNode
-	hangs atomic.Bool
-}
-
-func (n *recordingNode) Ask(to base.NodeID, frame []byte, timeout time.Duration) ([]wire.Message, error) {
-	if n.hangs.Load() {
-		<-n.ctx.Done()
-		return nil, n.ctx.Err()
-	}
-	answers, err := n.busyNode.Ask(to, frame, timeout)
-	answers[0].RejectHint = max(n.Progress(), 1)
-	return answers, err
-}
-
-func TestEntriesWaitForTheirEffectsOnlyBrieflyAndNotThroughAStop(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := &recordingNode{busyNode: &busyNode{loneObserver: &loneObserver{ctx: t.Context()}, t: t, began: time.Now()}}
-		n.idle.Store(true)
-		feed := StartFeed(n, n, slog.New(slog.DiscardHandler))
-		n.mustLagAfter(HoldTime, 3)
-		n.mustLagAfter(time.Second/2, 0)
-		n.mustLagAfter(time.Second, 1)
-		fetched := n.committed()
-		n.hangs.Store(true)
-		time.Sleep(2 * FetchEvery)
-		feed.ApplyAll()
-		must.Equal(t, "the entries applied", n.Progress(), fetched)
-	})
 }

@@ -101,7 +101,7 @@ type Feed struct {
 	observers map[Replica]*tracked
 	sources   map[base.NodeID]*source
 	seeder    seeder
-	delay     delay
+	queued    int // the bytes of the backlogs that are being applied, or wait for a turn
 
 	lag    atomic.Int64
 	counts counts
@@ -139,7 +139,6 @@ type source struct {
 func StartFeed(host Host, directory Directory, logger *slog.Logger) *Feed {
 	f := &Feed{host: host, directory: directory, logger: logger, allTurns: allTurns(), steps: workqueue.New[func()](), sources: map[base.NodeID]*source{}}
 	f.turns = semaphore.NewWeighted(f.allTurns)
-	f.delay.at = host.Now()
 	f.seeder.init(f)
 	host.Go(f.run)
 	return f
@@ -191,7 +190,6 @@ func (f *Feed) run() {
 			f.syncObservers()
 			f.seeder.look()
 			f.yielding = f.directory.PartnersWait()
-			f.delay.advance(f.host.Now(), f.yielding)
 		case <-f.steps.Ready():
 		}
 		steps = f.steps.Take(steps)
@@ -263,6 +261,7 @@ func (f *Feed) fetchWhatIsDue() {
 	for _, o := range f.observers { // in no order, so that each gets its turn when an answer has no room for all
 		switch {
 		case o.busy:
+		case o.source != 0 && f.queued >= mostQueuedBytes && len(o.waiters) == 0:
 		case o.source != 0:
 			bySource[o.source] = append(bySource[o.source], o)
 		case !o.backlog.isEmpty() && f.room != NoRoom: // it may be all that is left of its range
@@ -310,8 +309,7 @@ func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
 func (f *Feed) takeAnswer(o *tracked, answer *wire.Message, failed, gained bool, began time.Duration) {
 	fetched := o.backlog.lastIndex()
 	lacks := func() bool { return answer != nil && answer.Commit > o.backlog.lastIndex() }
-	allowed := f.allowanceFor(o, began)
-	allowed.holds = allowed.holds && !failed // no effects are to be expected
+	allowed := allowance{holds: len(o.waiters) == 0 && !failed, after: began - HoldTime}
 	f.apply(o, allowed, func() {
 		switch {
 		case failed || answer != nil && answer.Kind != wire.Tail:
@@ -326,30 +324,11 @@ func (f *Feed) takeAnswer(o *tracked, answer *wire.Message, failed, gained bool,
 	}, lacks())
 }
 
-// allowanceFor says what an observer may leave unapplied. A range that has split off fetches nothing until the split is applied,
-// and its voters' logs move on meanwhile. So while the observers and the range map differ, nothing is left but an open stretch, which has no split.
-func (f *Feed) allowanceFor(o *tracked, now time.Duration) allowance {
-	switch {
-	case len(o.waiters) > 0:
-		return allowance{}
-	case !f.seeder.complete:
-		return allowance{heldAfter: now - HoldTime, holds: true}
-	}
-	return allowance{
-		after: now - f.delay.length, bytes: min(maxBacklogBytes, maxBacklogsBytes/len(f.observers)),
-		heldAfter: now - f.delay.length - HoldTime, holds: true,
-	}
-}
-
 // hasAll notes that the source had no further entries at some time. Unless the source gave entries, that
 // does not cancel another voter's answer that the observer is too old, because this source may be stuck too.
 func (o *tracked) hasAll(at time.Duration, gaveEntries bool) {
 	if gaveEntries || o.misses == 0 {
 		o.tooOld = 0
-	}
-	if !o.backlog.isEmpty() && !o.backlog.awaitsEffects() {
-		o.currentAt = max(o.currentAt, o.backlog.batches[0].fetchedAt-IdleFetchEvery)
-		return
 	}
 	if o.tooOld == 0 {
 		o.currentAt = at

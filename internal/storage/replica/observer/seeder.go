@@ -26,7 +26,6 @@ const (
 type seeder struct {
 	feed     *Feed
 	lacking  []base.Descriptor
-	complete bool // each assigned range had an observer with its own span at the last look
 	lookedAt time.Duration
 	underWay map[base.NodeID]base.Span     // by source
 	refused  map[base.NodeID]time.Duration // when
@@ -47,24 +46,10 @@ func (f *Feed) Seeded() int64 { return f.seeder.seeded.Load() }
 func (s *seeder) look() {
 	if now := s.feed.host.Now(); now-s.lookedAt >= LookEvery {
 		s.lookedAt = now
-		assigned := s.feed.directory.Assigned()
-		s.complete = s.feed.observesAll(assigned)
-		s.lacking = slices.DeleteFunc(assigned, func(d base.Descriptor) bool { return !s.feed.host.Lacks(d) })
+		s.lacking = slices.DeleteFunc(s.feed.directory.Assigned(), func(d base.Descriptor) bool { return !s.feed.host.Lacks(d) })
 		s.missing.Store(int64(len(s.lacking)))
 		s.startSeeds()
 	}
-}
-
-func (f *Feed) observesAll(ranges []base.Descriptor) bool {
-	observed := make(map[base.RangeID]base.Span, len(f.observers))
-	for r := range f.observers {
-		d := r.Descriptor()
-		observed[d.ID] = d.Span
-	}
-	return !slices.ContainsFunc(ranges, func(d base.Descriptor) bool {
-		span, known := observed[d.ID]
-		return !known || span != d.Span
-	})
 }
 
 func (s *seeder) startSeeds() {

@@ -9,13 +9,16 @@ import (
 )
 
 // A node's observers take turns to apply. When dozens did so at once, they queued for the locks of the store's cache, and the scans
-// for partners queued with them. An observer that a scan is waiting for needs no turn.
+// for partners queued with them. An observer that a scan is waiting for needs no turn. See journal/observing-effects.md.
 
 // allTurns is twice the cores, since some may be waiting for the disk.
 func allTurns() int64 { return 2 * int64(runtime.GOMAXPROCS(0)) }
 
 // turnsWhileYielding is how many of those an observer takes while partners wait, which leaves the partners half of the cores.
 const turnsWhileYielding = 4
+
+// mostQueuedBytes of backlogs may wait for turns. Beyond that the node fetches only for scans, and the rest waits in the voters' logs.
+const mostQueuedBytes = 16 << 20
 
 // apply brings an observer's backlog within its allowance. The feed's goroutine then calls done, at its next tick unless it is needed soon.
 func (f *Feed) apply(o *tracked, a allowance, done func(), soon bool) {
@@ -29,7 +32,8 @@ func (f *Feed) apply(o *tracked, a allowance, done func(), soon bool) {
 		turns = min(turnsWhileYielding, f.allTurns)
 	}
 	patient, hurry := context.WithCancel(context.Background())
-	o.busy, o.hurry = true, hurry
+	bytes := o.backlog.bytes
+	o.busy, o.hurry, f.queued = true, hurry, f.queued+bytes
 	if len(o.waiters) > 0 {
 		hurry()
 	}
@@ -43,7 +47,7 @@ func (f *Feed) apply(o *tracked, a allowance, done func(), soon bool) {
 		}
 		o.applyDownTo(a)
 		f.steps.PushQuietly(func() {
-			o.busy, o.hurry = false, nil
+			o.busy, o.hurry, f.queued = false, nil, f.queued-bytes
 			done()
 		})
 		if soon || patient.Err() != nil {

@@ -20,6 +20,8 @@ type crowd struct {
 	*loneObserver
 	members  []Replica
 	yields   bool
+	data     []byte // of each first entry
+	fetched  atomic.Int32
 	applying atomic.Int32
 }
 
@@ -47,7 +49,6 @@ func (c *crowd) Replicas() []Replica               { return c.members }
 func (c *crowd) Holding(key base.Key) Replica      { return c.members[key[0]] }
 func (c *crowd) Voters(key base.Key) []base.NodeID { return []base.NodeID{1 + base.NodeID(key[0]%3)} }
 func (c *crowd) PartnersWait() bool                { return c.yields }
-func (c *crowd) Assigned() []base.Descriptor       { return []base.Descriptor{{ID: 999}} } // so that nothing is put off
 func (c *crowd) NewFrame() []byte {
 	return wire.Sender{Seq: func() uint64 { return 0 }}.NewFrame(nil)
 }
@@ -55,8 +56,9 @@ func (c *crowd) NewFrame() []byte {
 func (c *crowd) Ask(_ base.NodeID, frame []byte, _ time.Duration) (answers []wire.Message, _ error) {
 	_, _, questions, err := wire.Decode(nil, frame)
 	for _, q := range questions {
-		if q.Index == 0 {
-			answers = append(answers, wire.Message{Range: q.Range, Kind: wire.Tail, Message: raftpb.Message{Commit: 2, Entries: []raftpb.Entry{{Index: 1}, {Index: 2}}}})
+		if q.Index == 0 && len(answers)*len(c.data) < 4<<20 {
+			c.fetched.Add(1)
+			answers = append(answers, wire.Message{Range: q.Range, Kind: wire.Tail, Message: raftpb.Message{Commit: 2, Entries: []raftpb.Entry{{Index: 1, Data: c.data}, {Index: 2}}}})
 		}
 	}
 	return answers, err
@@ -85,4 +87,23 @@ func TestObserversTakeTurnsUnlessAScanWaits(t *testing.T) {
 			must.Equal(t, "the wait for all", time.Since(asked), time.Second)
 		})
 	}
+}
+
+func TestANodeThatIsFarBehindFetchesNoFasterThanItApplies(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		c := &crowd{loneObserver: &loneObserver{ctx: t.Context()}, data: make([]byte, 1<<20)}
+		for id := range base.RangeID(100) {
+			c.members = append(c.members, &member{of: c, id: id})
+		}
+		StartFeed(c, c, slog.New(slog.DiscardHandler))
+		time.Sleep(time.Second)
+		if megabytes := c.fetched.Load(); megabytes > mostQueuedBytes>>20+3*4 {
+			t.Errorf("it has fetched %d MiB", megabytes)
+		}
+		time.Sleep(2 * time.Minute)
+		for _, m := range c.members {
+			must.Equal(t, "the entries applied", m.Progress(), 2)
+		}
+	})
 }
