@@ -3,6 +3,7 @@ package ranges
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
@@ -11,7 +12,7 @@ import (
 // Most of a write's cost is in reading the old row, locking it and measuring both. An observer needs none of that, only the outcome.
 // So it adopts the [Effects] that a voter has recorded, where it can get them. See journal/observing-effects.md.
 
-//msgp:ignore recording
+//msgp:ignore recording listEnd
 //msgp:vartuple Effects RowEffect StoredRecord Edits
 
 // Effects is all that a stretch of transactions' commands did to a range. It is sent, and never stored.
@@ -49,11 +50,19 @@ type Edits struct {
 	At  []int
 }
 
-// editsBetween returns the edits that make one list of another, and their items.
-func editsBetween[T any](old, now []T, same func(a, b *T) bool) (edits Edits, items []T) {
+// listEnd is a copy of a list from some index on, before which it will not change.
+type listEnd[T any] struct {
+	from  int
+	items []T
+}
+
+func endOf[T any](list []T, from int) listEnd[T] { return listEnd[T]{from, slices.Clone(list[from:])} }
+
+// editsTo returns the edits that make a later form of the list, and their items.
+func (old listEnd[T]) editsTo(now []T, same func(a, b *T) bool) (edits Edits, items []T) {
 	edits.Len = len(now)
-	for i := range now {
-		if i >= len(old) || !same(&old[i], &now[i]) {
+	for i := old.from; i < len(now); i++ {
+		if i-old.from >= len(old.items) || !same(&old.items[i-old.from], &now[i]) {
 			edits.At, items = append(edits.At, i), append(items, now[i])
 		}
 	}

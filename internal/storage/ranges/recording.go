@@ -1,7 +1,6 @@
 package ranges
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -23,9 +22,9 @@ const (
 type recording struct {
 	statemachine.Store
 	// These are as they were when it began.
-	segments []Segment
-	pins     []Pin
-	buckets  []Bucket
+	segments listEnd[Segment]
+	pins     listEnd[Pin]
+	buckets  listEnd[Bucket]
 
 	rows           []RowEffect
 	olds           []schema.Row   // which those replace
@@ -46,7 +45,12 @@ func (c *Command) isRecordable() bool {
 // Record implements [statemachine.Recorder].
 func (r *Range) Record() {
 	s := &r.state
-	r.recording = &recording{Store: r.store, segments: slices.Clone(s.Segments), pins: slices.Clone(s.Pins), buckets: slices.Clone(s.Buckets), open: map[string]int{}}
+	growing, _ := r.growingBuckets()
+	ready := 0
+	for ready < len(s.Pins) && s.Pins[ready].Ready {
+		ready++
+	}
+	r.recording = &recording{Store: r.store, segments: endOf(s.Segments, 0), pins: endOf(s.Pins, ready), buckets: endOf(s.Buckets, growing), open: map[string]int{}}
 	r.store = r.recording
 }
 
@@ -118,9 +122,9 @@ func (r *Range) Cut() []byte {
 	e := Effects{State: r.gather(), Rows: c.rows, Records: c.records, SaveBeforeScan: c.saveBeforeScan}
 	s := &e.State
 	s.Descriptor, s.Table, s.Changes, s.Naming = base.Descriptor{}, schema.Definition{}, nil, nil
-	e.Segments, s.Segments = editsBetween(c.segments, s.Segments, equal)
-	e.Buckets, s.Buckets = editsBetween(c.buckets, s.Buckets, equal)
-	e.Pins, s.Pins = editsBetween(c.pins, s.Pins, func(a, b *Pin) bool { return a.Ready && a.TS == b.TS })
+	e.Segments, s.Segments = c.segments.editsTo(s.Segments, equal)
+	e.Buckets, s.Buckets = c.buckets.editsTo(s.Buckets, equal)
+	e.Pins, s.Pins = c.pins.editsTo(s.Pins, func(a, b *Pin) bool { return a.Ready && a.TS == b.TS })
 	r.splice(c.rows, c.olds)
 	for key, l := range r.locks {
 		if l.current.Row != nil {
