@@ -51,7 +51,7 @@ Some entries keep words that the code and the manual no longer use.
 | [versus-postgresql](versus-postgresql.md) | One node beside PostgreSQL | Its figures were taken with the worker. [one-machine](one-machine.md) has later ones. |
 | [one-machine](one-machine.md) | Nights on a single machine | |
 | [cost-of-what-changed](cost-of-what-changed.md) | The pin and the settlement night, against release 0.5 | Its settlement nights, by [passing-the-night](passing-the-night.md) |
-| [passing-the-night](passing-the-night.md) | Where the settlement night's time goes, and observers that make way for partners | |
+| [passing-the-night](passing-the-night.md) | Where the settlement night's time goes, and observers that make way for partners | Their putting work off, by [observing-effects](observing-effects.md) |
 | [cost-of-the-fixes-after-0.4](cost-of-the-fixes-after-0.4.md) | What the fixes after release 0.4 cost a night | |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes after releases 0.2 and 0.3 cost a night | The reads that it measured, by [confirming-reads](confirming-reads.md) |
 | [scale](scale.md) | Hundreds of nodes, and tens of thousands of ranges | Its way of limiting a node's peers was replaced by [replica sets](replica-sets.md). |
@@ -65,6 +65,7 @@ Some entries keep words that the code and the manual no longer use.
 | [virtual-file](virtual-file.md) | Serving an export as a file that stock tools can resume | |
 | [export-nodes](export-nodes.md) | Moving the partners' work off the storage nodes | |
 | [learners](learners.md) | Observers, which hold the ranges' rows on export nodes | |
+| [observing-effects](observing-effects.md) | Observers adopt what a voter has recorded, and read no old row | |
 | [second-observer](second-observer.md) | A second observer of each range, so that a lost zone costs the voters no scan | |
 | [serving-pieces](serving-pieces.md) | Rendering, caching and sending pieces | The parts about the worker |
 | [export-tier](export-tier.md) | What sixteen export nodes waited for, batches of pieces, and shared calls to the meta leader | |

@@ -53,6 +53,8 @@ Folding and filtering went with [the standing copy's log](standing-copy.md). Tha
 
 ## Observers make way for partners
 
+This was removed once [following writes had become cheap](observing-effects.md).
+
 No partner needs an entry that follows its instant. So while an export is live, and the node's work for exports leaves under a tenth of its cores idle, its observers put off applying what they fetch.
 
 | Option | Why, or why not |
