@@ -29,6 +29,17 @@ func runOf(ts base.Timestamp, pieces []base.Extent) statemachine.Record {
 	return statemachine.Record{Key: piecePrefix(ts) + string(pieces[0].Span.Start), Value: run}
 }
 
+// dropPieces deletes a pin's only run by its key, if it has just one. After each range deletion, the store's next read sorts all of those in its memtable
+// again, so one from every range would cost the square of their number. See journal/continuous-backups.md.
+func (r *Range) dropPieces(p Pin) {
+	if p.Ready && p.Cuts && p.Section.Span == r.span() {
+		r.store.Delete(piecePrefix(p.TS) + string(r.span().Start))
+		r.save = true
+		return
+	}
+	r.drop(piecePrefix(p.TS))
+}
+
 // scanRuns yields the runs that start in span.
 func scanRuns(view statemachine.Scanner, ts base.Timestamp, span base.Span, yield func(run []base.Extent)) {
 	records := within(piecePrefix(ts), span)

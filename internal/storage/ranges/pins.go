@@ -146,7 +146,7 @@ func (r *Range) unpin(ended []base.Timestamp) {
 		if !slices.Contains(ended, p.TS) {
 			return false
 		}
-		r.drop(piecePrefix(p.TS))
+		r.dropPieces(p)
 		return true
 	})
 	r.dropUnseenBuckets()
