@@ -31,6 +31,7 @@ const (
 type application struct {
 	fresh    bool        // it needs a new instant
 	slice    bool        // it asks only for exports whose sizes are not known yet
+	round    bool        // it is for the round that a continuous backup is in, which only a lack of disk may keep waiting
 	newcomer *applicant  // nil for a snapshot, and for a slice, which is forecast only once its size is known
 	admitted []applicant // exports that have been admitted, but are not active yet
 	members  []meta.Node
@@ -42,6 +43,7 @@ func applicationOf(m *meta.Machine, c meta.Claim, onWaitlist []applicant) applic
 	a := application{
 		fresh: (c.Export == nil || c.Export.Snapshot == "") && m.HoldFor(c) == nil, members: slices.Clone(m.Catalog.Nodes), active: activeExports(m), now: m.Now,
 	}
+	a.round = m.IsForPresentRound(c)
 	whole := m.WholeTables(c)
 	if whole == nil {
 		a.slice = c.Export != nil
@@ -63,7 +65,7 @@ func applicationOf(m *meta.Machine, c meta.Claim, onWaitlist []applicant) applic
 // admit says why the cluster has no room for another export or snapshot, if it has none.
 func (l *Leader) admit(a application) *base.Error {
 	refusal, o := l.assess(a)
-	if refusal != nil || a.newcomer == nil {
+	if refusal != nil || a.newcomer == nil || a.round {
 		return refusal
 	}
 	if o.saturated {
@@ -135,7 +137,7 @@ func (l *Leader) assess(a application) (*base.Error, outlook) {
 	if (o.saturated || crowded) && l.takeover.underWay() {
 		o.forgetRates()
 	}
-	if crowded && (a.slice || !o.fitsAt(crowdedRate)) {
+	if crowded && !a.round && (a.slice || !o.fitsAt(crowdedRate)) {
 		return base.Errorf(base.Busy, "live traffic leaves no room for another export"), o
 	}
 	assumed := assumedExportRate*float64(len(meta.ExportNode.Among(exporters))) + assumedStorageRate*float64(len(meta.StorageNode.Among(exporters)))

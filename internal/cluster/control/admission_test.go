@@ -136,12 +136,14 @@ func TestCrowdedStorageNodesRefuseOnlyWhatTheirLowestPaceMightNotFinish(t *testi
 		change     func(*application)
 		admitted   bool
 	}{
-		"a small table":    {1e6, func(*application) {}, true},
-		"a large table":    {2e9, func(*application) {}, false},
-		"a named snapshot": {2e9, func(a *application) { a.newcomer = nil }, true},
-		"a slice":          {2e9, func(a *application) { a.newcomer, a.slice = nil, true }, false},
-		"one of two":       {7e8, func(a *application) { a.admitted = []applicant{*a.newcomer} }, false},
-		"that one alone":   {7e8, func(*application) {}, true},
+		"a small table":      {1e6, func(*application) {}, true},
+		"a large table":      {2e9, func(*application) {}, false},
+		"a named snapshot":   {2e9, func(a *application) { a.newcomer = nil }, true},
+		"a slice":            {2e9, func(a *application) { a.newcomer, a.slice = nil, true }, false},
+		"a backup's changes": {2e9, func(a *application) { a.newcomer, a.slice, a.round = nil, true, true }, true},
+		"a backup's copy":    {2e9, func(a *application) { a.round = true }, true},
+		"one of two":         {7e8, func(a *application) { a.admitted = []applicant{*a.newcomer} }, false},
+		"that one alone":     {7e8, func(*application) {}, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			l, a := afterDownloading(meta.Load{Crowded: true}, 0)

@@ -67,6 +67,14 @@ func roundOf(snapshot string) (backup string, round uint64) {
 // TakesRound reports whether a claim is for a round's snapshot.
 func (c *Claim) TakesRound() bool { return c.Snapshot != nil && IsRound(c.Snapshot.Name) }
 
+// IsForPresentRound reports whether a claim is for the snapshot of the round that a backup is in, or for an export of that.
+func (m *Machine) IsForPresentRound(c Claim) bool {
+	if c.Export != nil {
+		return IsRound(c.Export.Snapshot) && m.vetRound(c.Export.Snapshot) == nil
+	}
+	return c.TakesRound()
+}
+
 func (m *Machine) backup(id string) *Backup {
 	return find(m.Catalog.Backups, func(b Backup) bool { return b.ID == id })
 }

@@ -66,6 +66,7 @@ func TestALateDuplicateOfARoundChangesNothing(t *testing.T) {
 	r.expect(base.ConditionFailed, advance(2, 1))
 	r.expect("", advance(3, 2))
 	r.pin(roundClaim(1))
+	must.Equal(t, "which exports are for the present round", []bool{r.IsForPresentRound(export("e", "backup/b/2")), r.IsForPresentRound(export("e", "backup/b/3"))}, []bool{false, true})
 	must.Equal(t, "the snapshots", []string{r.Catalog.Snapshots[0].Name, r.Catalog.Snapshots[1].Name}, []string{"backup/b/2", "backup/b/3"})
 	must.Equal(t, "the pins", len(r.Catalog.Pins), 2)
 }

@@ -167,3 +167,36 @@ func TestAClusterWithoutTablesAndATableWithAColumnOfChangesAreCovered(t *testing
 	fresh.restore("b")
 	fresh.wantText("odd", r.text("odd"))
 }
+
+func TestABackupOfAClusterWithoutTablesHasItsKeys(t *testing.T) {
+	r := inAFolder(t)
+	must.Get(r.admin.CreateKey(t.Context(), client.Key{Name: secret, Role: "reader"}))
+	for name, flags := range map[string][]string{"plain": nil, "named": {"--name=n"}, "encrypted": {"--encrypt-to", r.recipient}} {
+		r.start(append([]string{"backup", r.location(name)}, flags...)...).ends(0, "without tables")
+		fresh := r.newRig(t, 1, 0)
+		fresh.restore(name)
+		must.Equal(t, "the keys of the backup that is "+name, len(must.Get(fresh.admin.Keys(t.Context()))), 2)
+	}
+}
+
+func TestAPurgeRetiresItsRangesBetweenRounds(t *testing.T) {
+	r := inAFolder(t)
+	rows := map[int]int{}
+	for id := range 10_000 {
+		rows[id] = 1
+	}
+	r.load("t", textOf(rows)) // the outcomes of transactions would keep the ranges for many minutes
+	ranges := func() int { return must.Get(r.admin.Status(t.Context())).Ranges }
+	await(t, "the table to split", func() bool { return ranges() >= 8 })
+	b := r.continuously("b")
+	before, want := b.covers(), r.text("t")
+	r.start("rows", "delete", "t", "--where", fmt.Sprintf("id>%s-%08d", secret, 9), "--yes").ends(0, "")
+	await(t, "its ranges to be retired", func() bool { return ranges() <= 3 })
+	r.fill("t", 5000, 2)
+	b.covers()
+	b.stop()
+	r.restore("b", at(before.SnapshotTime), "--tables=t", "--as=before")
+	r.wantText("before", want)
+	r.restore("b", "--tables=t", "--as=after")
+	r.wantText("after", r.text("t"))
+}

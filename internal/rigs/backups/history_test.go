@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -102,11 +101,10 @@ func (h *history) reshape(step int) {
 			_, err := h.admin.CreateKey(ctx, wanted)
 			return err
 		}},
-		{func(ctx context.Context) error {
+		{func(context.Context) error {
 			h.tables[table] = text
-			load := must.Get(h.admin.BeginLoad(ctx, client.LoadRequest{Table: table, Replace: true}))
-			part := client.LoadPart{Write: func(w io.Writer) error { _, err := io.WriteString(w, text); return err }}
-			return cmp.Or(h.admin.SendParts(ctx, load, []client.LoadPart{part}, nil), h.admin.FinishLoad(ctx, load))
+			h.load(table, text)
+			return nil
 		}},
 		{func(ctx context.Context) error {
 			h.tables[table] = strings.ReplaceAll(h.tables[table], "}\n", `,"added":null}`+"\n")

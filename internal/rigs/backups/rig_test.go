@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -286,6 +287,14 @@ func (r *rig) fill(table string, count, n int) {
 	for some := range slices.Chunk(ops, 2000) {
 		must.Get(r.admin.Commit(r.t.Context(), some...))
 	}
+}
+
+// load creates or replaces a table.
+func (r *rig) load(table, text string) {
+	ctx := r.t.Context()
+	load := must.Get(r.admin.BeginLoad(ctx, client.LoadRequest{Table: table, Definition: new(definition(table)), Replace: true}))
+	part := client.LoadPart{Write: func(w io.Writer) error { _, err := io.WriteString(w, text); return err }}
+	must.Do(r.admin.SendParts(ctx, load, []client.LoadPart{part}, nil), r.admin.FinishLoad(ctx, load))
 }
 
 func await(t *testing.T, what string, done func() bool) {

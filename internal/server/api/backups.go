@@ -28,6 +28,8 @@ func (s *server) replyBackup(c *call, name string, take func() (meta.Snapshot, b
 	snapshot, _, refusal := take()
 	if refusal != nil && base.CodeOf(refusal) != base.TableNotFound {
 		return refusal
+	} else if refusal != nil {
+		snapshot.TakenAt = s.Clock.Wall() // a backup has a time even if there is no table
 	}
 	if err := s.refresh(c); err != nil {
 		return err

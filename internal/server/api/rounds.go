@@ -95,11 +95,7 @@ func (s *server) beginRound(c *call) error {
 	}
 	name := meta.RoundName(id, req.Round)
 	return s.replyBackup(c, name, func() (meta.Snapshot, bool, error) {
-		snapshot, created, err := s.Cluster.CreateSnapshot(c.ctx(), nil, name, nil, lease) // with no origin, since its outcome would be kept for good
-		if err != nil {
-			snapshot.TakenAt = s.Clock.Wall() // a round needs a time even if there is no table
-		}
-		return snapshot, created, err
+		return s.Cluster.CreateSnapshot(c.ctx(), nil, name, nil, lease) // with no origin, since its outcome would be kept for good
 	})
 }
 

@@ -94,6 +94,7 @@ func (w *writer) loop(ctx context.Context) error {
 	for due, pause := time.Now(), firstPause; ; {
 		err := w.advance(ctx)
 		if err == nil {
+			w.beginCopies(ctx)
 			err = wait.For(ctx, time.Until(due))
 		}
 		began := time.Now()

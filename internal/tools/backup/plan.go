@@ -197,10 +197,10 @@ func (t *taking) savePlan(ctx context.Context, earlier client.Timestamp) error {
 		return err
 	}
 	defer unlock()
-	switch saved.SnapshotTS {
-	case t.plan.SnapshotTS:
+	switch {
+	case saved.SnapshotTS == t.plan.SnapshotTS && saved.SnapshotTS != 0: // a cluster without tables has no timestamp to tell its plan from none
 		return t.EncryptTo.checkSame(saved.Recipients, t.store.URL(""))
-	case 0, earlier:
+	case saved.SnapshotTS == 0 || saved.SnapshotTS == earlier:
 		if err := t.writeJSON(ctx, planName, t.plan); err != nil || !t.isOnDisk() { // without locks, another may be finishing with those parts
 			return err
 		}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/system/bucket"
-	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 // partTries keeps a bucket's hiccup from costing a copy of hours.
@@ -49,7 +48,7 @@ func (w *writer) takeRound(ctx context.Context) error {
 		return err
 	}
 	w.settings, report.Seconds = settings, time.Since(began).Seconds()
-	w.beginCopies(ctx, instant, due)
+	w.noteCopies(instant, due)
 	w.pruner.note(w.last)
 	w.Covered(report)
 	return nil
@@ -197,68 +196,4 @@ func (s saving) fetch(ctx context.Context, export client.Export) ([]Part, error)
 		return nil, err
 	}
 	return table.join(receipts)
-}
-
-// copying is the making of fresh copies at one entry's instant. It may take hours, while the rounds go on.
-type copying struct {
-	of     entry
-	done   chan struct{}
-	tables []Table // those that were copied, once it is done
-}
-
-func copiesOf(number uint64) string { return filesOf(number) + "copies/" }
-
-// planCopies gives an entry the copies that are done, and returns the tables to copy at its own instant.
-func (w *writer) planCopies(e *entry) []string {
-	if w.copying != nil {
-		select {
-		case <-w.copying.done:
-		default:
-			return nil
-		}
-		for _, whole := range w.copying.tables {
-			e.adopt(whole, &w.copying.of)
-		}
-	}
-	due := e.dueForCopies(w.Keep)
-	e.Copying = 0
-	if due != nil {
-		e.Copying = e.Number
-	}
-	return due
-}
-
-// beginCopies follows the writing of an entry.
-func (w *writer) beginCopies(ctx context.Context, instant client.Backup, due []string) {
-	if w.last.Copying == 0 {
-		w.copying = nil
-	}
-	if due == nil {
-		return
-	}
-	c := &copying{of: w.last, done: make(chan struct{})}
-	w.copying = c
-	w.beside.Go(func() {
-		defer close(c.done)
-		room, copies := semaphore.NewWeighted(bytesAtOnce), make([]Table, len(due))
-		var group errgroup.Group
-		for i, name := range due {
-			table := instant.Tables[slices.IndexFunc(instant.Tables, func(t client.BackupTable) bool { return t.Definition.Name == name })]
-			group.Go(func() error {
-				s := saving{w.Job, w.store, instant, table, copiesOf(c.of.Number) + name + "/", room}
-				whole, err := s.whole(ctx)
-				if err != nil {
-					_ = w.Remove(ctx, s.folder) // otherwise pruning does
-					return err
-				}
-				copies[i] = whole
-				return nil
-			})
-		}
-		if err := group.Wait(); err != nil && ctx.Err() == nil {
-			w.Notify(fmt.Sprintf("a fresh copy has failed, and will be tried again: %v", err))
-			_ = wait.For(ctx, min(longestPause, w.Keep/copiesPerKeep)) // so that it does not take all of the cluster's time
-		}
-		c.tables = slices.DeleteFunc(copies, func(t Table) bool { return t.Parts == nil })
-	})
 }
