@@ -22,6 +22,7 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	c.post("/v1/keys", `{"name":"acme","role":"partner","tables":["ledger"]}`).is(201)
 	c.post("/v1/schedules", `{"name":"often","tables":["ledger"],"cron":"@every 1s"}`).is(201)
 	c.post("/v1/sources", `{"name":"books"}`).is(201)
+	c.do("PUT", "/v1/backups/b1", `{"location":"x","interval_s":10,"round":1}`).is(204)
 	await(t, "the schedule's first time", func() bool { return strings.Contains(c.get("/v1/copies").is(200).body, "acme") })
 	metrics := c.get("/metrics").is(200).body + c.get(cluster.ExportNodes()[0].URL+"/metrics").is(200).body
 	alerts, page := readText(t, "../../../deploy/alerts.yml"), readText(t, "../../../docs/monitoring.md")

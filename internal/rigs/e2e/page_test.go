@@ -203,6 +203,8 @@ func TestStatusPageShowsZonesCordonsAndRepair(t *testing.T) {
 	b := openBrowser(t, oracle.URL)
 	b.signIn(cluster.AdminKey())
 	b.awaitText("#nodes tr:first-child", "cordoned")
+	newCaller(t, cluster).post("/v1/sources", `{"name":"books"}`).is(201)
+	b.awaitText("#upkeep", "source books: ")
 	tidemark(t, cluster, "nodes", "uncordon", "1")
 	other.Kill()
 	b.awaitText("#upkeep", "zone "+other.Zone+": 0 of 1 up", "zone "+oracle.Zone+": 1 of 1 up", "repair: 1 replicas", "cluster version")
