@@ -91,3 +91,21 @@ func TestANodeStopsWaitingForAHomeWhenItsClientHasLeft(t *testing.T) {
 		must.Do(send(t.Context()))
 	})
 }
+
+func TestASectionStaysWithAHomeThatWasSilentForAMoment(t *testing.T) {
+	withTwoObservers(t, func(c observedTwice) {
+		var slices []meta.Export
+		for i := range int64(10) {
+			slices = append(slices, prepare(c.t, c.Cluster, share(i, 20)))
+		}
+		whole := open(c.t, c.third, c.Export(base.NDJSON, 1))
+		c.first.Paused.Store(true)
+		must.Get(read(c.t, whole, 0, whole.Size(), false))
+		c.first.Paused.Store(false)
+		c.second.Scanned.Store(0)
+		for i, slice := range slices {
+			wantSlice(c.t, c.Cluster, open(c.t, c.third, slice), share(int64(i), 20))
+		}
+		must.Equal(c.t, "rows that the other observer scanned for the slices", c.second.Scanned.Load(), 0)
+	})
+}

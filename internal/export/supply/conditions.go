@@ -74,12 +74,17 @@ func (s *Supplier) ownCondition() (own condition) {
 }
 
 // noteConditions learns from the node's first view what it has missed. It takes it that export nodes which are down will start afresh, until they say otherwise.
+// While there is an instant it keeps asking the others, since one request to a node that has restarted would set off many scans.
 func (s *Supplier) noteConditions(v *meta.View) {
 	s.conditions.missed.CompareAndSwap(nil, new(v.Ceiling))
 	live := nodeList(s.source.LiveNodes())
 	for _, node := range v.Nodes {
-		if node.Role == meta.ExportNode && !live.has(node) {
+		switch {
+		case node.Role != meta.ExportNode:
+		case !live.has(node):
 			s.conditions.update(node.ID, func(h *hearsay) { h.Missed = v.Ceiling })
+		case len(v.Pins) > 0 && s.onExportNode():
+			s.conditionOf(node)
 		}
 	}
 }
@@ -97,7 +102,7 @@ func (s *Supplier) conditionOf(node meta.Node) hearsay {
 		return hearsay{condition: s.ownCondition(), heardAt: now}
 	}
 	return s.conditions.update(node.ID, func(h *hearsay) {
-		if !h.asking && now.After(h.dueAt) && !s.closed.Load() {
+		if !h.asking && now.After(h.dueAt) {
 			h.asking = true
 			s.askCondition(node)
 		}
@@ -107,7 +112,7 @@ func (s *Supplier) conditionOf(node meta.Node) hearsay {
 func (s *Supplier) askCondition(node meta.Node) {
 	var heard condition
 	contain.Go(func() (err error) {
-		heard, err = s.peers.condition(node)
+		heard, err = s.peers.condition(s.open, node)
 		return err
 	}, func(err error) {
 		s.logPanic(err)
@@ -120,8 +125,8 @@ func (s *Supplier) askCondition(node meta.Node) {
 	})
 }
 
-func (p *peers) condition(node meta.Node) (c condition, _ error) {
-	ctx, cancel := context.WithTimeout(context.Background(), firstPatience)
+func (p *peers) condition(ctx context.Context, node meta.Node) (c condition, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, firstPatience)
 	defer cancel()
 	get, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.Addr+conditionPath, nil)
 	if err != nil {

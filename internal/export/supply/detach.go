@@ -25,7 +25,7 @@ func (s *Supplier) detach(caller context.Context, req piece.Request) (_ context.
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(caller))
 	stop := context.AfterFunc(caller, func() {
 		var seen *meta.View
-		for !s.closed.Load() {
+		for s.open.Err() == nil {
 			// The work has the benefit of the doubt while the node has no view.
 			if v, err := s.source.View(); err == nil && v != seen {
 				if !isWanted(v, req) {
@@ -74,7 +74,7 @@ func (s *Supplier) logPanic(err error) {
 
 // Close empties the caches, and ends the work that has outlasted its callers.
 func (s *Supplier) Close() {
-	s.closed.Store(true)
+	s.close()
 	s.standing.CloseIdle()
 	for _, c := range s.Caches() {
 		c.Close()

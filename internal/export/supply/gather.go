@@ -251,7 +251,7 @@ func (s *Supplier) deriveAt(ctx context.Context, node meta.Node, req piece.Reque
 	if node.ID == s.source.Self() {
 		return s.answerHere(ctx, s.derive, req)
 	}
-	if s.peers.suspected(node.ID) {
+	if s.peers.lost(node.ID) {
 		return derived{}, errSilent // an earlier caller found the home silent, so the others do not each wait for it
 	}
 	b := new(piece.Buffer)

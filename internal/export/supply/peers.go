@@ -47,13 +47,17 @@ const (
 	patientQuery = "patient"
 )
 
-var errSilent = errors.New("the peer went silent")
+var (
+	errSilent = errors.New("the peer went silent")
+	errPaused = errors.New("the peer was silent for a moment")
+)
 
 // peers calls other nodes, and remembers which of them failed to answer lately.
 type peers struct {
 	client   *http.Client
 	live     func() []meta.Node
 	failedAt sync.Map // base.NodeID to the time.Time of the failure
+	lostAt   sync.Map // likewise, unless the peer was silent for only a moment
 	slowAt   sync.Map // likewise, for [errSlowLink]
 }
 
@@ -61,6 +65,11 @@ func (p *peers) suspects(node meta.Node) bool { return p.suspected(node.ID) }
 
 func (p *peers) suspected(node base.NodeID) bool {
 	return lately(&p.failedAt, node, suspectFor) || p.slow(node)
+}
+
+// lost is [peers.suspected] for work that would be costly to move. A saturated node may well be silent for a moment.
+func (p *peers) lost(node base.NodeID) bool {
+	return lately(&p.lostAt, node, suspectFor) || p.slow(node)
 }
 
 func (p *peers) slow(node base.NodeID) bool { return lately(&p.slowAt, node, slowFor) }
@@ -88,6 +97,9 @@ func (p *peers) callFor(ctx, caller context.Context, node meta.Node, path string
 			p.slowAt.Store(node.ID, time.Now())
 		} else if caller.Err() == nil {
 			p.failedAt.Store(node.ID, time.Now())
+			if !errors.Is(err, errPaused) {
+				p.lostAt.Store(node.ID, time.Now())
+			}
 		}
 	case res.Failure != "":
 		err = errors.New(res.Failure)
@@ -101,11 +113,13 @@ func (p *peers) exchange(ctx, caller context.Context, node meta.Node, path strin
 	answer := &watchedReader{patience: firstPatience * time.Duration(min(1+req.Round, 4))}
 	began := time.Now()
 	answer.silence = time.AfterFunc(answer.patience, func() {
-		var more time.Duration
-		if answer.begun.Load() { // frames come at the pace of the peer's governor, with no words between them
+		more := longPatience
+		switch {
+		case answer.begun.Load(): // frames come at the pace of the peer's governor, with no words between them
 			more = stuckAfter
-		} else if time.Since(began) > longWait || path == derivePath { // another node would have to sort the section again
-			more = longPatience
+		case time.Since(began) <= longWait && path != derivePath: // which another node could answer only by sorting the section again
+			cancel(errPaused)
+			return
 		}
 		if reads := answer.reads.Load(); !p.outwait(ctx, node.ID, more, func() bool { return answer.reads.Load() != reads }) {
 			cancel(errSilent)

@@ -23,7 +23,7 @@ type SectionHomes struct {
 
 // SectionHomes returns those of an instant.
 func (s *Supplier) SectionHomes(ts base.Timestamp) SectionHomes {
-	unfit := func(n meta.Node) bool { return n.Role != meta.ExportNode || s.peers.suspects(n) }
+	unfit := func(n meta.Node) bool { return n.Role != meta.ExportNode || s.peers.lost(n.ID) }
 	return SectionHomes{s, ts, slices.DeleteFunc(slices.Clone(s.source.LiveNodes()), unfit)}
 }
 

@@ -97,7 +97,8 @@ type Supplier struct {
 	background *cache.BackgroundWriter // of those
 	fileSizes  fileSizes
 	peers      *peers
-	closed     atomic.Bool
+	open       context.Context // ends with [Supplier.Close]
+	close      context.CancelFunc
 	layouts    *layout.Layouts
 
 	awaited, awaitedHomes awaited // of replicas, and of sections' homes
@@ -166,6 +167,7 @@ func New(cfg Config) (*Supplier, error) {
 		calls:  callLimits{self: cfg.Source.Self, slots: render.Slots(cfg.Memory), lines: map[callKind]*callLine{}}, sortingAhead: sortingSections{all: map[sortedID]bool{}},
 		sorting: newSortingLanes(cfg.Memory), measurements: measurements, batchings: batchings, directories: directories, places: places,
 	}
+	s.open, s.close = context.WithCancel(context.Background())
 	s.stuckLooks.Interval = keepAliveEvery
 	s.layouts = layout.New(listing{s}, cfg.Memory)
 	cfg.Mux.HandleFunc("GET "+conditionPath, s.serveCondition)

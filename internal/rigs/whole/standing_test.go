@@ -268,6 +268,20 @@ func TestSlicesWaitForNoScanWhenAnExportNodeIsLost(t *testing.T) {
 	})
 }
 
+func TestSlicesWaitForNoScanWhenAnExportNodeRestartsAfterTheirInstant(t *testing.T) {
+	runTenanted(t, Options{Storage: 3, Export: 2}, func(s *tenanted) {
+		for _, m := range s.Export {
+			s.write(tenantIDs / 20)
+			check := s.snapshot()
+			m.Restart()
+			s.AwaitWhole()
+			time.Sleep(2 * time.Second) // the other node asks once a second
+			s.mustFold(check)
+			time.Sleep(time.Minute) // in which it makes its logs again
+		}
+	})
+}
+
 func TestAStandingCopyIsPackedAsColumnsWhereRoomIsShort(t *testing.T) {
 	runTenanted(t, Options{Storage: 1, Export: 1}, func(s *tenanted) {
 		m, tune := s.Export[0], s.Export[0].Tune
