@@ -67,5 +67,8 @@ Three nodes and the client shared four cores of a busy machine, with one range o
 The difference in commits is the second phase, which an ordinary write to one range does without. A follower's pin does not wait the usual 150 ms for other requests to share it.
 Four lanes wrote 66,000 and 70,000 rows a second, which is no more than serial commits did on those four cores. Parallel writes gain only where there are idle cores and several ranges.
 
+An ordinary transaction gains two look-ups of headers and a byte each way to the meta leader. `bench --dev 3 --rows 100000 --writes 6000 --reads 3000 --control 1s` on the same four cores, before and after in turn, kept the nodes at 2.02, 2.19, 2.21 and 2.22 cores, and at 2.04, 1.96, 2.20 and 2.40.
+The median write took 5.6 to 7.1 ms, and 6.0 to 6.9. That shows no change, but the noise would hide one of a few percent.
+
 A follower waits for its hold and for its schedules' snapshots, and so for room for a pin. Nothing else ever waits for a source.
 After a recovery of the meta group every source is copied again, however large, since the last entries may be lost and the rows cannot say where they stand.
