@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/system/bucket"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -74,11 +75,19 @@ func Continue(ctx context.Context, job Job, pace Pace) error {
 	if job.LeaseSeconds == nil {
 		job.LeaseSeconds = new(max(leastLease, 3*pace.Every).Seconds())
 	}
-	w := &writer{Job: job, Pace: pace, name: newTag()}
+	s, err := openStore(ctx, job.Location)
+	if err != nil {
+		return err
+	}
+	w := &writer{Job: job, Pace: pace, journal: journal{store: s}, name: newTag()}
 	running, stop := context.WithCancel(ctx)
 	defer w.beside.Wait()
 	defer stop()
-	err := w.takeOver(running)
+	err = w.takeOver(running)
+	for errors.Is(err, bucket.ErrUnavailable) && wait.For(ctx, min(longestPause, w.Every)) == nil { // it has answered once, so its address is right
+		w.Notify(fmt.Sprintf("could not begin, and will try again: %v", err))
+		err = w.takeOver(running)
+	}
 	if err == nil {
 		w.pruner = pruner{journal: w.journal, keep: pace.Keep, notify: job.Notify, heads: make(chan entry, 1)}
 		w.beside.Go(func() { w.pruner.run(running) })
@@ -165,9 +174,6 @@ func (w *writer) checkOwner(ctx context.Context) error {
 
 // takeOver makes this run the writer, and clears away what the last one left unfinished.
 func (w *writer) takeOver(ctx context.Context) (err error) {
-	if w.store, err = openStore(ctx, w.Location); err != nil {
-		return err
-	}
 	if err := w.settleOrigin(ctx); err != nil {
 		return err
 	}
@@ -192,7 +198,7 @@ func (w *writer) takeOver(ctx context.Context) (err error) {
 	if before.Copying != 0 {
 		left = append(left, copiesOf(before.Copying))
 	}
-	if err := errors.Join(w.Remove(ctx, left...), w.DiscardDrafts(ctx), w.endExports(ctx)); err != nil {
+	if err := errors.Join(w.Remove(ctx, left...), w.DiscardDrafts(ctx, dataFolder), w.endExports(ctx)); err != nil {
 		w.Notify(fmt.Sprintf("could not clear away all that the last run left: %v", err))
 	}
 	return nil
@@ -277,10 +283,10 @@ func (w *writer) append(ctx context.Context, e entry) error {
 		err := w.create(ctx, entryName(e.Number), text)
 		if err == nil {
 			break
-		} else if errors.Is(err, fs.ErrExist) || isFatal(err) || ctx.Err() != nil || e.Takeover && !errors.Is(err, fs.ErrNotExist) {
+		} else if errors.Is(err, fs.ErrExist) || isFatal(err) || ctx.Err() != nil {
 			return err
 		}
-		w.Notify(fmt.Sprintf("could not record an instant, and will try again: %v", err))
+		w.Notify(fmt.Sprintf("could not add to the journal, and will try again: %v", err))
 		_ = wait.For(ctx, pause) // the next call sees that ctx has ended
 	}
 	w.last, w.last.sha256 = e, sum

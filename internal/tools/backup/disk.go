@@ -110,7 +110,7 @@ func (d *disk) Remove(_ context.Context, names ...string) (err error) {
 	return err
 }
 
-func (d *disk) DiscardDrafts(context.Context) error {
+func (d *disk) DiscardDrafts(context.Context, string) error {
 	drafts, err := os.ReadDir(d.drafts)
 	for _, draft := range drafts {
 		err = errors.Join(err, os.RemoveAll(d.drafts+draft.Name()))

@@ -33,8 +33,8 @@ type store interface {
 	Create(ctx context.Context, name string, data []byte) error
 	// Remove takes files and folders, which need not exist.
 	Remove(ctx context.Context, names ...string) error
-	// DiscardDrafts frees what writers that were killed have left. No write may be under way that still matters.
-	DiscardDrafts(ctx context.Context) error
+	// DiscardDrafts frees what writers that were killed have left of a folder's files. No write may be under way that still matters.
+	DiscardDrafts(ctx context.Context, folder string) error
 	// Lock fails with errLocked once ctx has ended. A store without locks keeps nobody out.
 	Lock(ctx context.Context, name string) (unlock func(), _ error)
 }
@@ -70,7 +70,7 @@ func isUnreachable(err error) bool {
 
 // isRefusal tells the errors of a store that no later try would mend.
 func isRefusal(err error) bool {
-	return errors.Is(err, bucket.ErrDenied) || errors.Is(err, bucket.ErrNoBucket) || errors.Is(err, bucket.ErrUnconditional)
+	return errors.Is(err, bucket.ErrDenied) || errors.Is(err, bucket.ErrNoBucket) || errors.Is(err, bucket.ErrUnconditional) || errors.Is(err, fs.ErrPermission)
 }
 
 type inBucket struct{ *bucket.Bucket }
@@ -133,9 +133,8 @@ func (b inBucket) Remove(ctx context.Context, names ...string) error {
 	return b.Delete(ctx, objects...)
 }
 
-func (b inBucket) DiscardDrafts(ctx context.Context) error {
-	anyTime := time.Now().AddDate(100, 0, 0)
-	return errors.Join(b.AbortUploads(ctx, tablesFolder, anyTime), b.AbortUploads(ctx, dataFolder, anyTime)) // other backups may lie below this one
+func (b inBucket) DiscardDrafts(ctx context.Context, folder string) error {
+	return b.AbortUploads(ctx, folder, time.Now().AddDate(100, 0, 0))
 }
 
 func (inBucket) Lock(context.Context, string) (func(), error) { return func() {}, nil }

@@ -245,7 +245,7 @@ func (t *taking) tidy(ctx context.Context, m Manifest) error {
 		return fmt.Errorf("the backup is whole, but has files that it does not need, so run it again: %w", err)
 	}
 	if !t.isOnDisk() {
-		_ = t.store.DiscardDrafts(ctx) // the key may lack the right, and a rule of the bucket can do the same
+		_ = t.store.DiscardDrafts(ctx, tablesFolder) // the key may lack the right, and a rule of the bucket can do the same
 	}
 	_ = t.store.Remove(ctx, workFolder) // on a shared folder, another shard may still have a file open
 	return t.store.Remove(ctx, planName)
