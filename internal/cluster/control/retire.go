@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -26,7 +27,7 @@ const (
 
 func (l *Leader) retireLoop() {
 	for pause := retireEvery; wait.For(l.ctx, pause) == nil; {
-		pause = retireEvery
+		pause = retireEvery/2 + rand.N(retireEvery) // a fixed one could fall within a pin every time, if a backup takes those at a fixed interval
 		if l.Book.Transport.Version() >= ranges.RetiringSince && l.retireRanges() {
 			pause = placeEvery
 		}
