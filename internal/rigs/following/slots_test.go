@@ -70,6 +70,16 @@ func TestAnIdleSlotKeepsNoLog(t *testing.T) {
 	})
 }
 
+func TestItDoesNotHoldUpCommitsAsASynchronousStandby(t *testing.T) {
+	s := newStage(t, 1, accounts)
+	f := s.follow()
+	f.catchUp()
+	s.sql(`ALTER SYSTEM SET synchronous_standby_names = '*'`, `SELECT pg_reload_conf()`)
+	s.await("the setting", func() bool { return len(s.texts(`SELECT '' FROM pg_stat_replication WHERE sync_state = 'sync'`)) == 1 })
+	go func() { _ = s.try(`UPDATE accounts SET balance = 0`) }() // it waits for a standby until the test ends
+	f.exits(1, "synchronous_standby_names")
+}
+
 func TestASecondFollowerTakesOverFromOneThatHangs(t *testing.T) {
 	s := newStage(t, 1, accounts)
 	first := s.follow()

@@ -132,7 +132,10 @@ func TestTablesJoinAndLeave(t *testing.T) {
 	s.sql(`ALTER PUBLICATION bank SET (publish = 'insert')`, `DELETE FROM accounts WHERE id = 1`)
 	f.exits(1, "omits update")
 	s.sql(`ALTER PUBLICATION bank SET (publish = 'insert, update, delete, truncate')`)
-	s.follow().matches("accounts")
+	f = s.follow()
+	f.matches("accounts")
+	s.sql(`DROP PUBLICATION bank; DELETE FROM accounts WHERE id = 2; CREATE PUBLICATION bank FOR TABLE accounts`)
+	f.matches("accounts")
 }
 
 func TestAnOrdinaryTableIsReplacedOnlyWithAdopt(t *testing.T) {

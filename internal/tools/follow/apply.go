@@ -190,6 +190,18 @@ func (a *applier) check(ctx context.Context, b batch, afresh bool) error {
 			return err
 		}
 		afresh = false
+		if pause < idleRound {
+			continue
+		}
+		if err := a.conn.Check(ctx); err != nil { // the commit may be waiting for this follower, as for a standby
+			return err
+		}
+	}
+	// The stream cannot pass the middle of a record, where an open transaction can leave the flushed log for many seconds.
+	if len(pieces) == 0 && len(a.unpassed) > 0 && a.probe.Time.Sub(a.unpassed[0].Time) > idleRound && a.unpassed[0].Flushed == a.probe.Flushed {
+		if _, _, err := a.conn.Mark(ctx); err != nil {
+			return err
+		}
 	}
 	if time.Since(a.slotSeen) < slotLookEvery {
 		return nil

@@ -4,6 +4,7 @@ package follow
 // send the rest, from a snapshot of its own. The stream is then applied from the first snapshot on, and has evened them out by the last.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -93,10 +94,8 @@ func (s *session) copyTables(ctx context.Context, existing map[string]client.Tab
 			return nil
 		})
 	}
-	if err = group.Wait(); err != nil {
-		return err
-	}
-	return s.save(ctx)
+	err = group.Wait()
+	return cmp.Or(err, s.save(ctx)) // the tables that are done stay so
 }
 
 // sortOutLoads abandons the loads of the source's tables that cannot be resumed, and forgets those that have ended.
@@ -149,7 +148,10 @@ func (c *copier) copyTable(ctx context.Context, t *upstream.Table, there client.
 		s := &spanCopier{copier: c, table: t, progress: n.Copy, span: span, partBytes: int(client.LoadPartBytes(size))}
 		group.Go(func() error { return s.run(sending) })
 	}
-	if err = group.Wait(); err == nil {
+	if err = group.Wait(); err == nil && size >= leastSpanBytes { // a load that has finished looks like one that is lost
+		err = c.save(ctx)
+	}
+	if err == nil {
 		err = c.client.FinishLoad(ctx, load)
 	}
 	switch client.CodeOf(err) {
@@ -158,7 +160,6 @@ func (c *copier) copyTable(ctx context.Context, t *upstream.Table, there client.
 		c.Notify(fmt.Sprintf("copied table %q", name))
 	case client.NotFound, client.ConditionFailed, client.AlreadyExists:
 		c.change(func() { n.Stale = "has lost its unfinished copy" })
-		_ = c.save(ctx) // otherwise the next session finds the same
 		return fmt.Errorf("its load has failed: %s", err.Error())
 	}
 	return err

@@ -49,7 +49,7 @@ func (s *session) catalogHasChanged(ctx context.Context) bool {
 	}
 	defer conn.Close()
 	now, err := conn.Describe(ctx, s.Publication)
-	return err != nil || !now.ReadsAs(s.publication)
+	return err != nil || !now.SameShapes(s.publication) || !now.ReadsAs(s.publication)
 }
 
 // open checks all that it can before it takes the source over, so that a mistaken command stops no follower.

@@ -108,8 +108,7 @@ func (v *verifier) run(ctx context.Context, server *upstream.Server, publication
 		return errors.Join(err, failure)
 	}
 	// Tables that are equal are so whatever has happened since.
-	same := slices.EqualFunc(v.publication.Tables, after.Tables, func(a, b *upstream.Table) bool { return a.Shape.Equal(b.Shape) })
-	if !same && !v.verdict.Equal {
+	if !v.verdict.Equal && !after.SameShapes(v.publication) {
 		return fmt.Errorf("%w: a table was altered or truncated meanwhile", errNoInstant)
 	}
 	return err

@@ -37,6 +37,11 @@ func (p *Publication) ReadsAs(other *Publication) bool {
 	})
 }
 
+// SameShapes reports whether no table has been altered, truncated or published anew between two descriptions.
+func (p *Publication) SameShapes(other *Publication) bool {
+	return slices.EqualFunc(p.Tables, other.Tables, func(a, b *Table) bool { return a.Shape.Equal(b.Shape) })
+}
+
 // relationRow and the types below are the catalog's rows, as tablesQuery gives them.
 type relationRow struct {
 	OID                     uint32
