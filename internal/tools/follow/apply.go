@@ -36,6 +36,8 @@ type applier struct {
 	// writing is the context of the writes in a split, which is to end after splitUntil.
 	writing    context.Context
 	splitUntil time.Time
+	// sending writes the last batch of a split, while the next is prepared.
+	sending errgroup.Group
 	// probe is the latest look at PostgreSQL, and unpassed has earlier ones that the position has yet to pass.
 	probe    upstream.Probe
 	unpassed []upstream.Probe
@@ -73,7 +75,9 @@ func (s *session) stream(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return stream.Run(ctx, changes.NewDecoder(tables), a.queue.add) })
 	group.Go(func() error { return a.run(ctx) })
-	return group.Wait()
+	err = group.Wait()
+	_ = a.sending.Wait() // its context has ended
+	return err
 }
 
 func (a *applier) run(ctx context.Context) error {
@@ -124,6 +128,9 @@ func (a *applier) apply(ctx context.Context, b batch, backlog bool) error {
 	}
 	if err := a.check(ctx, b, idle); err != nil {
 		return err
+	}
+	if err := a.sending.Wait(); err != nil {
+		return err
 	} else if b.gap != nil {
 		return b.gap.Gap
 	}
@@ -153,6 +160,9 @@ func (a *applier) apply(ctx context.Context, b batch, backlog bool) error {
 	later := a.awaitsTruncation() || backlog && !wasAhead && time.Now().Before(a.splitUntil)
 	if !a.isWhole() || later && !b.atDue {
 		return nil
+	}
+	if err = a.sending.Wait(); err != nil {
+		return err
 	}
 	return a.commit(ctx, batch{atDue: b.atDue, after: a.place}, nil)
 }
@@ -280,6 +290,7 @@ func (a *applier) writeAtomically(ctx context.Context, b batch, writes []changes
 	return true, err
 }
 
+// writeSplit leaves the writes under way.
 func (a *applier) writeSplit(ctx context.Context, b *batch, writes []changes.Write, truncated []*changes.Table) (err error) {
 	if reach := max(a.reach, b.reach()); len(writes)+len(truncated) > 0 && (a.writing == nil || reach > a.reach) {
 		began := time.Now()
@@ -297,11 +308,8 @@ func (a *applier) writeSplit(ctx context.Context, b *batch, writes []changes.Wri
 			return fmt.Errorf("emptying table %q: %w", t.Name, err)
 		}
 	}
-	if len(writes) > 0 {
-		err = a.writeInParallel(a.writing, writes, a.position < a.ahead)
-	}
-	if err != nil {
-		return err
+	if writing, ahead := a.writing, a.position < a.ahead; len(writes) > 0 {
+		a.sending.Go(func() error { return a.writeInParallel(writing, writes, ahead) })
 	}
 	for _, p := range b.pieces {
 		for _, t := range p.Truncated {

@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
 
@@ -98,21 +99,22 @@ func lacksRow(t *changes.Table, key string) error {
 
 // writeInParallel returns once all of the writes have been made, or given up. If rows may be ahead, one that is to be patched may be gone.
 func (s *session) writeInParallel(writing context.Context, writes []changes.Write, ahead bool) error {
-	group, writing := errgroup.WithContext(writing)
-	group.SetLimit(lanes)
-	for len(writes) > 0 && writing.Err() == nil {
+	var chunks [][]changes.Write
+	for len(writes) > 0 {
 		sum := size{}
 		for sum.rows < len(writes) && sum.rows < chunk.rows && sum.bytes < chunk.bytes && writes[sum.rows].Table == writes[0].Table {
 			sum = size{sum.rows + 1, sum.bytes + len(writes[sum.rows].Row)}
 		}
-		some := writes[:sum.rows]
-		writes = writes[sum.rows:]
+		chunks, writes = append(chunks, writes[:sum.rows]), writes[sum.rows:]
+	}
+	// Neighbours would queue at one range.
+	rand.Shuffle(len(chunks), func(i, j int) { chunks[i], chunks[j] = chunks[j], chunks[i] })
+	group, writing := errgroup.WithContext(writing)
+	group.SetLimit(lanes)
+	for _, some := range chunks {
 		group.Go(func() error { return s.write(writing, some, ahead) })
 	}
-	if err := group.Wait(); err != nil || len(writes) == 0 {
-		return err
-	}
-	return context.Cause(writing)
+	return group.Wait()
 }
 
 // write halves a transaction that is refused, until it has found the rows that are the cause.

@@ -94,14 +94,7 @@ func (d *Decoder) InTransaction() bool { return d.open }
 
 // Decode takes the next message, of which it keeps nothing, and returns a piece if one is complete.
 func (d *Decoder) Decode(data []byte) (_ Piece, complete bool, _ error) {
-	var message pglogrepl.Message
-	err := contain.Call(func() (err error) { // it trusts the lengths in a message
-		message, err = pglogrepl.Parse(data)
-		return err
-	})
-	if err == nil {
-		err = d.take(message)
-	}
+	err := d.take(data)
 	if gap, ok := errors.AsType[*Gap](err); ok {
 		d.piece.Gap = gap
 	} else if err != nil {
@@ -115,7 +108,14 @@ func (d *Decoder) Decode(data []byte) (_ Piece, complete bool, _ error) {
 	return piece, true, nil
 }
 
-func (d *Decoder) take(message pglogrepl.Message) error {
+func (d *Decoder) take(data []byte) error {
+	if m, ok := cutRowMessage(data); ok {
+		return d.change(m)
+	}
+	message, err := contain.Value(func() (pglogrepl.Message, error) { return pglogrepl.Parse(data) }) // it trusts the lengths in a message
+	if err != nil {
+		return err
+	}
 	switch m := message.(type) {
 	case *pglogrepl.BeginMessage:
 		d.piece, d.open = Piece{XID: m.Xid, Time: m.CommitTime, Reach: m.FinalLSN + 1}, true
@@ -123,12 +123,6 @@ func (d *Decoder) take(message pglogrepl.Message) error {
 		d.piece.End, d.open, d.described = m.TransactionEndLSN, false, 0
 	case *pglogrepl.RelationMessage:
 		d.relations[m.RelationID], d.described = &relation{message: m}, m.RelationID
-	case *pglogrepl.InsertMessage:
-		return d.change(m.RelationID, nil, m.Tuple, false)
-	case *pglogrepl.UpdateMessage:
-		return d.change(m.RelationID, m.OldTuple, m.NewTuple, true)
-	case *pglogrepl.DeleteMessage:
-		return d.change(m.RelationID, m.OldTuple, nil, true)
 	case *pglogrepl.TruncateMessage:
 		d.described = 0
 		for _, oid := range m.RelationIDs {
@@ -148,15 +142,15 @@ func (d *Decoder) table(oid uint32) *Table {
 	return nil
 }
 
-func (d *Decoder) change(oid uint32, old, now *pglogrepl.TupleData, existed bool) (err error) {
-	t, partition := d.table(oid), d.described
+func (d *Decoder) change(m rowMessage) (err error) {
+	t, partition := d.table(m.relation), d.described
 	d.described = 0
 	if t == nil {
 		return nil
-	} else if partition != 0 && partition != oid && !slices.Contains(t.Partitions, partition) {
+	} else if partition != 0 && partition != m.relation && !slices.Contains(t.Partitions, partition) {
 		return &Gap{t.Name, "has had another partition for a while"}
 	}
-	r := d.relations[oid]
+	r := d.relations[m.relation]
 	if r == nil {
 		return errors.New("a row has come before its table's description")
 	}
@@ -169,20 +163,25 @@ func (d *Decoder) change(oid uint32, old, now *pglogrepl.TupleData, existed bool
 		return &Gap{t.Name, "has lacked a column for a while"}
 	}
 	c := Change{Table: t}
-	if old != nil {
-		if d.old, _, err = r.spread(d.old, old, nil); err != nil {
+	hasOld := m.takeTag(pglogrepl.UpdateMessageTupleTypeKey) || m.takeTag(pglogrepl.UpdateMessageTupleTypeOld)
+	if hasOld {
+		if d.old, _, err = r.spread(d.old, &m, nil); err != nil {
 			return err
 		}
 		if c.Old, err = r.converter.Key(d.old); err != nil {
 			return unfitKey(t, err)
 		}
 	}
-	if now != nil {
-		if err = d.convert(&c, r, now, old != nil); err != nil {
-			return err
-		}
+	hasNew := m.takeTag(pglogrepl.UpdateMessageTupleTypeNew)
+	if hasNew {
+		err = d.convert(&c, r, &m, hasOld)
 	}
-	if existed && old == nil {
+	if err != nil {
+		return err
+	} else if len(m.rest) > 0 || hasNew == (m.kind == pglogrepl.MessageTypeDelete) || !hasNew && !hasOld {
+		return errMalformed
+	}
+	if m.kind == pglogrepl.MessageTypeUpdate && !hasOld {
 		c.Old = c.Key
 	}
 	d.piece.Changes = append(d.piece.Changes, c)
@@ -201,12 +200,12 @@ func unfitKey(t *Table, err error) error {
 	return &Gap{t.Name, "has had a key that cannot be held (" + err.Error() + ")"}
 }
 
-func (d *Decoder) convert(c *Change, r *relation, tuple *pglogrepl.TupleData, hasOld bool) (err error) {
+func (d *Decoder) convert(c *Change, r *relation, m *rowMessage, hasOld bool) (err error) {
 	var old [][]byte
 	if hasOld {
 		old = d.old
 	}
-	if d.new, c.Kept, err = r.spread(d.new, tuple, old); err != nil {
+	if d.new, c.Kept, err = r.spread(d.new, m, old); err != nil {
 		return err
 	}
 	if cap(d.slab) < slabBytes/64 {
@@ -249,22 +248,24 @@ func (r *relation) match(t *Table) error {
 	return nil
 }
 
-// spread returns a tuple's values by the table's columns. One that is unchanged comes from the old tuple, or else is listed as kept.
+// spread returns the next tuple's values by the table's columns. One that is unchanged comes from the old tuple, or else is listed as kept.
 // Such a value is never null, so a null in the old tuple only means that it was not sent there either.
-func (r *relation) spread(room [][]byte, tuple *pglogrepl.TupleData, old [][]byte) (values [][]byte, kept []int, _ error) {
-	if len(tuple.Columns) != len(r.places) {
-		return nil, nil, fmt.Errorf("a row has %d columns, and not %d", len(tuple.Columns), len(r.places))
+func (r *relation) spread(room [][]byte, m *rowMessage, old [][]byte) (values [][]byte, kept []int, _ error) {
+	count := m.takeWidth()
+	if count != len(r.places) {
+		return nil, nil, errMalformed
 	}
 	width := len(r.converter.table.Columns)
 	values = slices.Grow(room[:0], width)[:width]
 	clear(values)
-	for i, c := range tuple.Columns {
-		switch place := r.places[i]; {
-		case place < 0, c.DataType == pglogrepl.TupleDataTypeNull:
-		case c.DataType == pglogrepl.TupleDataTypeText:
-			values[place] = c.Data
-		case c.DataType != pglogrepl.TupleDataTypeToast:
-			return nil, nil, fmt.Errorf("a value is of the kind %q", c.DataType)
+	for _, place := range r.places {
+		value, unchanged, err := m.takeValue()
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case place < 0:
+		case !unchanged:
+			values[place] = value
 		case old != nil && old[place] != nil:
 			values[place] = old[place]
 		default:
