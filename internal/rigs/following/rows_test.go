@@ -119,3 +119,14 @@ func TestVerifyFindsADifference(t *testing.T) {
 	s.follow().catchUp()
 	s.verify().exits(1, "differs: 100 rows")
 }
+
+func TestItBecomesWholeWhileKeysKeepChanging(t *testing.T) {
+	s := newStage(t, 1, documents+`INSERT INTO docs SELECT i, 0, repeat(md5(i::text), 100) FROM generate_series(301, 5000) i; CREATE PUBLICATION bank FOR TABLE docs WHERE (id > 1);
+		CREATE PROCEDURE renumber() LANGUAGE plpgsql AS $$ BEGIN FOR i IN 2..1000000000 LOOP
+			UPDATE docs SET id = id + 4999 WHERE id = i; COMMIT; PERFORM pg_sleep(0.001); END LOOP; END $$`)
+	f := s.follow()
+	f.catchUp()
+	go func() { _ = s.try(`CALL renumber()`) }()          // until the test ends
+	s.sql(`UPDATE docs SET id = 2000000000 WHERE id = 1`) // its body must be read, as it enters the filter
+	f.matches()
+}

@@ -32,6 +32,7 @@ type applier struct {
 	changes *upstream.Stream
 	queue   *queue
 	place
+	rowsAhead changes.Ahead
 
 	// writing is the context of the writes in a split, which is to end after splitUntil.
 	writing    context.Context
@@ -68,7 +69,7 @@ func (s *session) stream(ctx context.Context) error {
 	}
 	reach := max(changes.LSN(source.Reach), s.note.Reach)
 	a := &applier{
-		session: s, changes: stream, queue: newQueue(), probe: s.publication.Probe,
+		session: s, changes: stream, queue: newQueue(), probe: s.publication.Probe, rowsAhead: changes.NewAhead(reach),
 		place: place{time: latest(source.Time, s.note.Time), split: source.Split || position < reach, reach: reach, ahead: reach},
 	}
 	s.Notify(fmt.Sprintf("following publication %q from %v", s.Publication, s.note.start(position)))
@@ -134,12 +135,13 @@ func (a *applier) apply(ctx context.Context, b batch, backlog bool) error {
 	} else if b.gap != nil {
 		return b.gap.Gap
 	}
-	readAhead, err := a.complete(ctx, writes, a.position < a.ahead)
+	read, err := a.complete(ctx, writes)
 	if err != nil {
 		return err
 	}
-	if readAhead || a.overshot(b) {
+	if len(read) > 0 || a.overshot(b) {
 		err = a.leapToPresent(ctx, &b)
+		a.rowsAhead.NoteRead(read, a.position, a.ahead)
 	}
 	b.split = b.split || a.awaitsTruncation()
 	if err == nil && !b.split {

@@ -44,30 +44,30 @@ func operations(writes []changes.Write) []client.Op {
 	return ops
 }
 
-// complete finds the values that the stream has left out. Those of a row that has moved are in the cluster, unless its rows may be ahead.
-// The rest are read from PostgreSQL as it is now, and it reports whether there were any.
-func (s *session) complete(ctx context.Context, writes []changes.Write, ahead bool) (readAhead bool, _ error) {
+// complete finds the values that the stream has left out. Those of a row that has moved are in the cluster, unless that row may be ahead.
+// The rest are read from PostgreSQL as it is now, and it returns those.
+func (a *applier) complete(ctx context.Context, writes []changes.Write) (read []*changes.Write, _ error) {
 	unknown := map[*changes.Table][]*changes.Write{}
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(lanes)
 	for i := range writes {
-		if w := &writes[i]; w.Kind == changes.Unknown || w.Kind == changes.Move && ahead {
-			unknown[w.Table] = append(unknown[w.Table], w)
+		if w := &writes[i]; a.rowsAhead.MustRead(w, a.position) {
+			unknown[w.Table], read = append(unknown[w.Table], w), append(read, w)
 		} else if w.Kind == changes.Move {
-			group.Go(func() error { return s.completeMove(reading, w) })
+			group.Go(func() error { return a.completeMove(reading, w) })
 		}
 	}
 	if err := group.Wait(); err != nil {
-		return false, err
+		return nil, err
 	}
 	for table, some := range unknown {
 		keys := make([]string, len(some))
 		for i, w := range some {
 			keys[i] = w.Key
 		}
-		rows, err := s.conn.ReadKeys(ctx, s.publication.Table(table.Name), keys)
+		rows, err := a.conn.ReadKeys(ctx, a.publication.Table(table.Name), keys)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		for _, w := range some {
 			w.Kind, w.Row = changes.Put, rows[w.Key]
@@ -76,7 +76,7 @@ func (s *session) complete(ctx context.Context, writes []changes.Write, ahead bo
 			}
 		}
 	}
-	return len(unknown) > 0, nil
+	return read, nil
 }
 
 func (s *session) completeMove(ctx context.Context, w *changes.Write) error {

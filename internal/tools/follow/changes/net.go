@@ -36,7 +36,7 @@ type Write struct {
 // Net returns one write for each key that some pieces change, in the order of tables and keys, and the tables to empty first.
 //
 // The writes may be made in any order, and again after a crash, even by other cuts of the stream. Rows may then be ahead of the stream,
-// so that a Patch finds no row, and is skipped since a later change covers it. But the base of a Move cannot be trusted then, and it must count as Unknown.
+// so that a Patch finds no row, and is skipped since a later change covers it. But the base of a Move cannot be trusted then: see [Ahead].
 func Net(pieces []Piece) (_ []Write, truncated []*Table) {
 	rows := 0
 	for i := range pieces {

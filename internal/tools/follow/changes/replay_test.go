@@ -77,8 +77,30 @@ func (s story) eachNext(do func(story)) {
 
 // follower has positions as counts of transactions. The cluster keeps rows, whole and reach.
 type follower struct {
-	rows                          rows
-	whole, reach, position, ahead int
+	rows                   rows
+	whole, reach, position int
+	// These are the fields of its [Ahead].
+	all, ahead int
+	read       [2]bool
+}
+
+func (f follower) crashedWith(kept rows) follower {
+	return follower{rows: kept, whole: f.whole, reach: f.reach, position: f.whole, all: f.reach, ahead: f.reach}
+}
+
+// readAhead completes the writes that need PostgreSQL's present rows.
+func (f *follower) readAhead(writes []Write, present rows, at int, trustsMoves bool) {
+	a := Ahead{LSN(f.all), LSN(f.ahead), map[rowKey]bool{{docs, modelKeys[0]}: f.read[0], {docs, modelKeys[1]}: f.read[1]}}
+	var read []*Write
+	for i := range writes {
+		if w := &writes[i]; a.MustRead(w, LSN(f.position)) && (w.Kind != Move || !trustsMoves) {
+			w.Kind, w.Row, read = Put, schema.Row(present[slices.Index(modelKeys, w.Key)]), append(read, w)
+		}
+	}
+	if read != nil {
+		a.NoteRead(read, LSN(f.position), LSN(at))
+		f.reach, f.ahead, f.read = at, int(a.until), [2]bool{a.read[rowKey{docs, modelKeys[0]}], a.read[rowKey{docs, modelKeys[1]}]}
+	}
 }
 
 type replay struct {
@@ -93,10 +115,12 @@ func (r *replay) visit(f follower) {
 		return
 	}
 	r.seen[f] = true
-	r.visit(follower{f.rows, f.whole, f.reach, f.whole, f.reach})
+	r.visit(f.crashedWith(f.rows))
 	if f.position >= f.reach {
 		r.wrong = r.wrong || f.rows != r.states[f.position]
-		r.visit(follower{f.rows, f.position, f.reach, f.position, f.ahead})
+		whole := f
+		whole.whole = f.position
+		r.visit(whole)
 	}
 	for end := f.position + 1; end < len(r.states); end++ {
 		for present := max(end, f.reach); present < len(r.states); present++ {
@@ -109,17 +133,14 @@ func (r *replay) applyBatch(f follower, end, present int) {
 	writes, truncated := Net(r.pieces[f.position:end])
 	ahead := f.position < f.ahead
 	f.reach = max(f.reach, end)
+	f.readAhead(writes, r.states[present], present, r.trustsMoves)
 	for i := range writes {
-		switch w := &writes[i]; {
-		case w.Kind == Unknown || w.Kind == Move && ahead && !r.trustsMoves:
-			w.Kind, w.Row = Put, schema.Row(r.states[present][slices.Index(modelKeys, w.Key)])
-			f.reach, f.ahead = present, present
-		case w.Kind == Move:
+		if w := &writes[i]; w.Kind == Move {
 			w.Complete(schema.Row(f.rows[slices.Index(modelKeys, w.Base)]))
 		}
 	}
 	if truncated != nil {
-		r.visit(follower{f.rows, f.whole, f.reach, f.whole, f.reach})
+		r.visit(f.crashedWith(f.rows))
 		f.rows = rows{}
 	}
 	after := f.rows
@@ -135,7 +156,7 @@ func (r *replay) applyBatch(f follower, end, present int) {
 		}
 	}
 	for _, kept := range []rows{f.rows, {f.rows[0], after[1]}, {after[0], f.rows[1]}} {
-		r.visit(follower{kept, f.whole, f.reach, f.whole, f.reach})
+		r.visit(f.crashedWith(kept))
 	}
 	f.rows, f.position = after, end
 	r.visit(f)
@@ -153,8 +174,7 @@ func explore(s story, trustsMoves bool) (states, wrong int) {
 	r := replay{story: s, trustsMoves: trustsMoves, seen: map[follower]bool{}}
 	for first := range s.states {
 		for second := range s.states {
-			reach := max(first, second)
-			r.visit(follower{rows: rows{s.states[first][0], s.states[second][1]}, reach: reach, ahead: reach})
+			r.visit(follower{reach: max(first, second)}.crashedWith(rows{s.states[first][0], s.states[second][1]}))
 		}
 	}
 	if r.wrong {
