@@ -59,3 +59,24 @@ func TestThreeMemTablesLeaveRoomForBlocks(t *testing.T) {
 		}
 	})
 }
+
+// A node has a view open for each Raft snapshot that it sends.
+func TestViewsThatStayOpenTakeNoRoomFromBlocks(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		b := newBusyTable(t)
+		b.serve(10*time.Second, statemachine.RowSpace)
+		for range 6 {
+			t.Cleanup(b.View().Close)
+			b.serve(6*time.Second, statemachine.RowSpace)
+		}
+		must.Equal(t, "they keep five memtables or more", b.Metrics().MemTable.ZombieCount >= 5, true)
+		time.Sleep(fitEvery)
+		view := b.View()
+		defer view.Close()
+		must.Equal(t, "rows", len(scan(view, "a", "z", busyRows)), busyRows)
+		if size := b.Metrics().BlockCache.Size; size < b.cfg.CacheBytes/16 || size > b.options.CacheSize {
+			t.Errorf("the cache has %d bytes of blocks, of the store's %d", size, b.cfg.CacheBytes)
+		}
+	})
+}

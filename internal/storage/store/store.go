@@ -148,7 +148,7 @@ func Open(cfg Config) (*Store, error) {
 		s.unflushed.after(s.fresh.flushed.Load())
 		s.reclaimer.nudge()
 	}
-	s.options.Cache = pebble.NewCache(s.options.CacheSize)
+	s.options.Cache = newBlockCache(s.options)
 	defer s.options.Cache.Unref() // the database has its own reference
 	err := s.openDatabase()
 	if err != nil {
