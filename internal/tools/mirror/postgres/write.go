@@ -73,9 +73,7 @@ func (t *Target) apply(ctx context.Context, w *work, rows lines, columns []schem
 	if err != nil {
 		return err
 	}
-	// A hash join that outgrows its memory goes through the table once for each batch. A merge goes through it once.
-	const joined = "ANALYZE %s (%s); SET LOCAL enable_hashjoin = off; %s; RESET enable_hashjoin; DROP TABLE %[1]s"
-	return t.exec(ctx, fmt.Sprintf(joined, scratchTable, w.list(w.keyColumns(), "%s", ", "), statement))
+	return t.exec(ctx, fmt.Sprintf("ANALYZE %s (%s); %s; DROP TABLE %[1]s", scratchTable, w.list(w.keyColumns(), "%s", ", "), statement))
 }
 
 // copyIn adds some columns of a file's rows to a relation.
