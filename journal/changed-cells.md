@@ -30,7 +30,7 @@ Only the last was built. The others were rejected by arithmetic.
 - **The client prices a few strategies** from the samples: which fields are hot, whether to fetch them for every row, and how long groups, hashes and chunks are. A false match costs the whole piece, and is priced so.
   The choice follows from the piece and the base alone, so partners with one base ask the same questions, and the node answers each once.
 - **Columns go by name.** A base with other columns is rewritten to the table's first, with nulls, so an added column is just a hot one.
-- **The node keeps no state,** so a dropped link or a dead node costs one question.
+- **The node needs no state,** so a dropped link or a dead node costs one question.
 
 ## History
 
@@ -103,8 +103,57 @@ These are single runs of `pull` through a proxy, for 178 MB that the node had ca
 - **Replies** were first kept in 48 MiB of memory, as before, which serves only partners who move through the file together. They now lie in the cache of pieces, and last as those do.
 - Finding cells eight bytes at a time, and only as far as the last hot column, took the client's own part from 1.5 to 1.2 µs a row. Reading the base 256 KiB at a time, and checking rows as they are made, saved 8% of the whole. Both are single runs on a busy machine.
 
+## Never much slower than a whole copy
+
+`sync` compared every table of up to 1 GiB, and took [up to five times as long](sync.md#speed) as a whole copy on a quick link. A larger one came nearly whole at 200 Mbit/s.
+Except where it says otherwise, this section's runs shared three cores of a crowded machine between one storage node, one export node and the command. The pieces were cached and the replies were not. Its CPU figures are steadier than its times.
+
+**The node's work.** On a million orders as CSV, 56% of it was decoding each piece three times, and 18% finding its rows three times. Much of both was one search for each quote of a JSON value.
+A node now [keeps a decoded piece](../internal/export/opened.go) for up to a second between questions, in one of the buffers that it has anyway, and [finds ends](../internal/format/ends/ends.go) eight bytes at a time. The two changes were only measured together, in single runs:
+
+| CPU seconds, for a million orders | Node, before | After | Client, before | After | A whole copy's client |
+|---|--:|--:|--:|--:|--:|
+| CSV | 8.2 | **3.0** | 3.5 | **2.2** | 2.2, and 2.0 after |
+| NDJSON | 5.0 | **2.6** | 2.6 | **2.2** | 1.7 |
+
+**The race** had judged by its first sixteen pieces, which include the start of the window, and allowed 1.5 times a whole copy's time. Now **comparing goes on until it has lost a small part of the time that a whole copy would take.**
+That is 7% of the whole and 7% of what has passed, beyond a lead of 1.25. So a long download can outlast a busy minute, and `sync` uses the race from 8 MiB on. Two things failed on the way:
+
+- Replies are so short that the link never seemed busy for 50 ms, so 10 Gbit/s passed for the assumed 10 Mbit/s, and every piece was compared. It is now judged after 128 KiB.
+- A third of a small table had entered the window before the race was lost. A piece now asks again once it has its outline.
+
+Holding the download to a whole copy's schedule would need only the link's rate, and was not built. A link that is overrated by a tenth would leave it behind for good, and so fetching whole pieces on a slow link.
+
+These are single runs of `pull` over its earlier copy of the orders, through a proxy. A whole copy has 61.8 MB.
+
+| Link, and round trip | Whole, s | With the race, s | MB |
+|---|--:|--:|--:|
+| 10 Gbit/s | 1.52 | 1.57 | 60.7 |
+| 1 Gbit/s, 10 ms | 1.12 | 1.55 | 54.1 |
+| 400 Mbit/s, 20 ms | 2.27 | 2.12 | 54.1 |
+| 200 Mbit/s, 20 ms | 2.95 | 2.19 | 2.8 |
+| 200 Mbit/s, 150 ms | 4.05 | 3.75 | 2.8 |
+
+A table of a million devices, with a text key and a nested JSON value, was made up afterwards. Two cells of most rows change, and 1% of the rows come and go. These are ranges of two or three alternating runs, in seconds. A whole copy has 36 MB.
+
+| `sync` | Before, with 5.9 MB | After, with 31 to 36 MB | `pull`, whole |
+|---|--:|--:|--:|
+| CSV, loopback | 3.5 to 5.9 | 0.6 to 1.4 | 0.6 to 1.0 |
+| CSV, 200 Mbit/s | 5.7 to 5.9 | 2.0 to 2.2 | 1.8 to 1.9 |
+| Parquet, loopback | 6.1 to 8.0 | 3.1 to 3.3 | 2.0 to 2.6 |
+| Parquet, 200 Mbit/s | 5.6 to 6.2 | 2.6 to 3.2 | 2.4 to 2.5 |
+
+On these cores 200 Mbit/s is about where the two ways meet: comparing all of the CSV took 1.9 to 2.0 s. I tried letting a short download lose a fifth of its time, up to 0.5 s. It then took 5 to 11 MB, but 2.5 to 2.7 s against a whole copy's 1.7 to 2.1, so I did not keep that.
+With 4.5 million devices, which are 1.02 GB of CSV, `pull` at 200 Mbit/s compared throughout. Two runs took 7.2 and 9.1 s with 23 MB, and a whole copy 6.6 and 7.8 s with 162 MB.
+
+**The forty partners gained nothing.** On 32 cores, in alternating runs, the wait was 5.0, 5.1 and 7.1 s before the node's work was cut, and 4.9, 5.3 and 5.5 s after, against the aim of 3.6 s. I had expected the nodes to matter, and they do not.
+The partners' process took 76.5 CPU seconds in each run: 19 copying, 3 clearing new memory, and about 7 on checksums and hashes. No other function took over 3. About five sixths of the cores were busy from 1 s to 4.2 s.
+The last 0.6 to 0.9 s had them nearly idle, while the last partners finished. So the aim needs far less of the client's CPU, or partners on machines of their own. A base that is mapped and not read would save two of the three copies, and was not built.
+
 ## What is left
 
+- A slice is still always compared, for [the reason above](#history).
+- A Parquet base is printed as text before it is compared, which costs the client half as much again as a whole copy. On few cores it therefore loses the race at 200 Mbit/s.
 - A resumed pull reads its base from the start, as it does its own part file.
 - The nodes' signed parts cannot be made from changes, so a folder of them is fetched whole. `sync` writes its own Parquet.
 - A client and a node of which only one is of release 0.5 exchange whole pieces. Keeping the old comparison for them would have kept its hash in every index, and the code that picked rows from a block.
@@ -112,4 +161,4 @@ These are single runs of `pull` through a proxy, for 178 MB that the node had ca
 ## The rules at cluster version 6
 
 Comparing takes three round trips for each piece, uploads a byte or two for each row, and costs the nodes far more CPU than a whole copy, though only once for partners who have the same copy.
-So without `--base`, `pull` fetches whole pieces while the link would bring them clearly sooner, and for a table of under 8 MiB. With it, `pull` always compares, and with `--no-base` never.
+So without `--base`, `pull` fetches whole pieces while the link would bring them clearly sooner, and for a table of under 8 MiB. With it, `pull` always compares, and with `--no-base` never. `sync` differs from the first only in that it compares a table of under 8 MiB.

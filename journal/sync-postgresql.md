@@ -56,3 +56,9 @@ A first night, with its proof, takes about what `COPY` alone does, since binary 
 
 **What stands in the way.** When every row changes, `sync` still takes about 1.2 times as long as `pull`, `DELETE` and `COPY`, which prove nothing and take 17 times the bytes. Nearly half of it is PostgreSQL's `UPDATE`, on one core, which writes a whole new version of each row.
 One transaction is one backend, and only prepared transactions, which are off by default, could share it out. The two reads of the table take a fifth. A lower `fillfactor`, for updates that leave the index alone, was not tried.
+
+**A second look** used a million devices with a text key and a JSON column, of which every row changed, on three crowded cores. Two runs of each took 25.1 and 19.2 s before it, 18.5 and 15.7 s after, and 12.4 and 11.3 s for `pull`, `DELETE` and `COPY`. In the first run of each build the node was still busy.
+
+- `sync` validated each JSON value in both reads, although PostgreSQL had, and the checksum shows any other form. That was 30% of its CPU on a table of orders. Without that, and with whole pieces on this quick link, its CPU fell from 10.9 s to 7.2 s.
+- Of the 15.7 s, the `UPDATE` took 9.2, and the two reads 3.7. `DELETE` and `COPY` took 10.7 s, so `sync` loses by about what its base and its proof cost.
+- **A wrong guess.** The `UPDATE`'s hash join spills into eight batches. With an integer key, a merge join with 64 MB took 8.0 s where that took 10.5. But with the text key and the default memory it took 9.2 s against 8.4, so it was taken out again (`git log -S enable_hashjoin`). The two later runs above still had it.

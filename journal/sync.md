@@ -59,3 +59,4 @@ The command used only 11.5 s of CPU in the first of those, so most of the wait i
 Letting the link decide, as `pull` does, closes that gap, but then a small table is fetched whole on any quick link, to save a fraction of a second. So exports of up to 1 GiB are always compared, and the link decides for larger ones.
 **Two costs remain.** Below that size, a second night on a fast link takes up to five times as long as a whole copy, which is about 8 s more at the limit. And on these few cores the large table came nearly whole even at 200 Mbit/s,
 with 259 MB. Both would shrink only with a cheaper comparison on the nodes. The row for 200 Mbit/s ran after the one without a limit, so the node had answered the smaller tables' questions before.
+The comparison [has since been made cheaper](changed-cells.md#never-much-slower-than-a-whole-copy), and the link now decides from 8 MiB on.
