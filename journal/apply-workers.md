@@ -27,6 +27,13 @@ The figure is write p99 in the worst 2 s. Each is one run, on cores that other w
 
 So the gain in this model is the first change's. It cannot show the second's, since its neighbours have time to spare, nor the third's, which is a beat or two for each write. `replica.TestFollowersWaitForTheRowsOfALeaderThatIsSlowToApply` and `replica.TestEveryRangeThatANodeLeadsCanWaitForItsDiskAtOnce` fail without those.
 
+With a table in memory, three pairs of runs on three nodes showed no cost. In the only two runs from which the host took nothing, both builds used 4.15 cores, and the median write took 8.4 ms before and 8.1 after.
+
+## On machines
+
+The next wide night had these changes, and **failed: 82% of its transactions committed.** Its hosts took 20 to 55% of five to seven storage nodes, and 35 to 70% of two of the load's machines, so it cannot be compared with the one before. The profiles of the two have the same shares.
+One node with a quiet host still took seconds to apply, with all of its workers waiting. [It had lost its block cache](bugs/views-empty-the-block-cache.md). That was probably so in some of the earlier stretches too, and more workers cannot cure it.
+
 ## Not built
 
 | Option | Against |

@@ -28,7 +28,7 @@ With a hot leader stopped for a second, 8 local nodes were back at their usual l
 | A theft marks a node at three tenths over twice the usual share, and not two. | Of the 15 marks for theft in those nights, the five under 0.33 came with mean stalls of 0.7 to 4 ms. They moved the meta leader twice. |
 | Beside another slow node, a probation is one step shorter. It still grows sixfold. | Those two sound nodes would have led again after 20 s. |
 
-The figures 15%, 1.2 and three tenths were chosen from those samples, and not tuned. **The rules for theft have run only in models,** since one machine cannot have a host take CPU from some of its processes.
+The figures 15%, 1.2 and three tenths were chosen from those samples, and not tuned. On machines, nodes then led from 2 to 86 ranges, by and large as their hosts allowed. **No two nights had hosts enough alike to show what that gains.**
 
 ## What lost
 
@@ -42,6 +42,9 @@ The figures 15%, 1.2 and three tenths were chosen from those samples, and not tu
 ## What is left
 
 Two slow nodes next to each other on the ring still leave each of their neighbours a share that only it can lead. A node that is short of anything but stolen CPU keeps its share until it is marked.
+It can even be given more, since its ranges' loads fall while their requests wait. One such node went from 65 ranges to 78. Nodes' read p99 is too noisy to stop that by, so they would have to report their queues.
+
+At times every node's read p99 was about 300 ms at once, perhaps because several of the meta group's voters were short of CPU. Each read hears from a majority of those, and no rule moves that group's votes off slow nodes. We did not confirm that cause.
 
 ## A link whose delay varies
 
