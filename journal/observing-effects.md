@@ -101,7 +101,7 @@ So no rule by the number or size of the nodes is needed. What a second observer 
 ## The tests
 
 - `ranges.TestEffectsLeaveAnObserverAsItsCommandsWouldAfterEveryShortLog` and `ranges.TestEffectsLeaveAnObserverAsItsCommandsWouldAfterRandomLogs` compare the state, every record and what followers were told, at each stretch's end.
-- `observer.TestAnObserverTakesEachEntryOnceWhateverEffectsItIsOffered` tries every order of six steps among twelve, with lost stretches, other voters and a forked log.
+- `observer.TestAnObserverTakesEachEntryOnceWhateverEffectsItIsOffered` tries every order of five steps among thirteen, with lost stretches, other voters and a forked log.
 - `whole.TestObserversAdoptEffectsThroughFaultsAndServeEveryInstant` runs whole nodes.
 
 The first two kinds failed as they should when we merged a row's writes across a pin, ignored the end of an epoch, kept a stale settled layer, or left out the check of the term.

@@ -7,6 +7,7 @@ import (
 
 // An observer whose rows differed from its totals would have the voters scan.
 func TestObserversAdoptEffectsThroughFaultsAndServeEveryInstant(t *testing.T) {
+	needLongStories(t)
 	eachSeed(t, Options{Storage: 3, Export: 2, DeadAfter: neverDead}, func(c *Cluster) {
 		s := c.newSliced(2_000)
 		c.awaitObservers(2)

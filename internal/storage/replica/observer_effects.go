@@ -113,14 +113,7 @@ func (r *Replica) offerEffects(q, answer *raftpb.Message, room bool) {
 		bytes = rangeBatchBytes
 	}
 	r.host.effects.Expire(r.host.now() - recordingTime)
-	offered, open := r.host.effects.Between(&r.recording.list, q.Commit, q.Index+uint64(len(answer.Entries)), bytes)
-	answer.RejectHint = open
-	for _, s := range offered {
-		answer.Responses, bytes = append(answer.Responses, s.Message()), bytes-len(s.Effects)
-	}
-	if len(offered) > 0 && bytes <= 0 { // further entries would only wait for their effects, in the observer's memory
-		answer.Entries = answer.Entries[:max(offered[len(offered)-1].Last.Index, q.Index)-q.Index]
-	}
+	r.host.effects.Offer(&r.recording.list, q, answer, bytes)
 }
 
 // Adopt implements [observer.Replica].

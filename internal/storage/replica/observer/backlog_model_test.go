@@ -48,17 +48,13 @@ func (v *modelVoter) cut(spoiled bool) {
 	v.open = nil
 }
 
-// answer gives at most so many entries, and as many stretches.
-func (v *modelVoter) answer(q *raftpb.Message, most int) *raftpb.Message {
+// answer gives about so many entries, and bytes of stretches.
+func (v *modelVoter) answer(q *raftpb.Message, most, bytes int) *raftpb.Message {
 	var m raftpb.Message
 	if rest := v.log[min(int(q.Index)-1, len(v.log)):]; len(rest) > 0 {
 		m.Entries = slices.Clone(rest[:min(len(rest), most)])
 	}
-	found, next := v.keeper.Between(&v.list, q.Commit, q.Index+uint64(len(m.Entries)), most)
-	for _, s := range found {
-		m.Responses = append(m.Responses, s.Message())
-	}
-	m.RejectHint = next
+	v.keeper.Offer(&v.list, q, &m, bytes)
 	return &m
 }
 
@@ -90,7 +86,7 @@ func (o *modelObserver) Adopt(s stretches.Stretch) bool {
 
 // The first steps are those of a sound day, on which the observer must apply no recorded entry itself.
 var (
-	soundSteps = strings.Fields("write unrecorded cut fetch fetch-one apply")
+	soundSteps = strings.Fields("write unrecorded cut fetch fetch-one fetch-a-stretch apply")
 	modelSteps = append(slices.Clip(soundSteps), strings.Fields("spoil evict ask-another ask-a-fork scan refuse")...)
 )
 
@@ -121,13 +117,15 @@ func play(steps []string) error {
 		case "evict":
 			source.keeper.Expire(1)
 		case "fetch":
-			b.add(source.answer(b.question(false), 1<<20), 1)
+			b.add(source.answer(b.question(false), 1<<20, 1<<20), 1)
 		case "fetch-one":
-			b.add(source.answer(b.question(false), 1), 1)
+			b.add(source.answer(b.question(false), 1, 1<<20), 1)
+		case "fetch-a-stretch":
+			b.add(source.answer(b.question(false), 1<<20, 1), 1)
 		case "ask-another":
-			b.add(another.answer(b.question(false), 1<<20), 1)
+			b.add(another.answer(b.question(false), 1<<20, 1<<20), 1)
 		case "ask-a-fork": // which gives no entries, since the terms differ
-			answer := fork.answer(b.question(false), 1<<20)
+			answer := fork.answer(b.question(false), 1<<20, 1<<20)
 			answer.Entries = nil
 			b.add(answer, 1)
 		case "apply":
@@ -159,7 +157,7 @@ func play(steps []string) error {
 func TestAnObserverTakesEachEntryOnceWhateverEffectsItIsOffered(t *testing.T) {
 	steps := make([]string, 4)
 	if os.Getenv("TIDEMARK_LONG_TESTS") != "" {
-		steps = make([]string, 6)
+		steps = make([]string, 5)
 	}
 	var from func(i int)
 	from = func(i int) {

@@ -19,12 +19,11 @@ type Stretch struct {
 	Effects []byte
 }
 
-// Message returns the stretch as it is sent.
-func (s Stretch) Message() raftpb.Message {
+func (s Stretch) message() raftpb.Message {
 	return raftpb.Message{Index: s.After, Commit: s.Last.Index, LogTerm: s.Last.Term, Context: s.Effects}
 }
 
-// Of is the inverse of [Stretch.Message].
+// Of returns a stretch that [Keeper.Offer] has put in an answer.
 func Of(m *raftpb.Message) Stretch {
 	return Stretch{m.Index, raftlog.Position{Index: m.Commit, Term: m.LogTerm}, m.Context}
 }
@@ -84,17 +83,21 @@ func (k *Keeper) dropOldest() {
 	k.kept, l.closed = k.kept[1:], l.closed[1:]
 }
 
-// Between returns about so many bytes of the stretches that begin after one entry and end by another.
-// next is where the stretch after those begins, whether or not it has ended. It is zero if there may be none.
-func (k *Keeper) Between(l *List, after, upTo uint64, bytes int) (found []Stretch, next uint64) {
+// Offer adds to the answer to an observer about so many bytes of the stretches that it lacks, as far as it has their entries.
+// It also says where the stretch after those begins, whether or not that has ended.
+func (k *Keeper) Offer(l *List, question, answer *raftpb.Message, bytes int) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	first := sort.Search(len(l.closed), func(i int) bool { return l.closed[i].After >= after })
+	answer.RejectHint = l.open.Load()
+	first := sort.Search(len(l.closed), func(i int) bool { return l.closed[i].After >= question.Commit })
 	for _, s := range l.closed[first:] {
-		if s.Last.Index > upTo || bytes <= 0 {
-			return found, s.After
+		if s.Last.Index > question.Index+uint64(len(answer.Entries)) || bytes <= 0 {
+			answer.RejectHint = s.After
+			break
 		}
-		found, bytes = append(found, s), bytes-len(s.Effects)
+		answer.Responses, bytes = append(answer.Responses, s.message()), bytes-len(s.Effects)
+		if bytes <= 0 { // further entries would only wait for their effects, in the observer's memory
+			answer.Entries = answer.Entries[:max(s.Last.Index, question.Index)-question.Index]
+		}
 	}
-	return found, l.open.Load()
 }
