@@ -122,11 +122,17 @@ func TestVerifyFindsADifference(t *testing.T) {
 
 func TestItBecomesWholeWhileKeysKeepChanging(t *testing.T) {
 	s := newStage(t, 1, documents+`INSERT INTO docs SELECT i, 0, repeat(md5(i::text), 100) FROM generate_series(301, 5000) i; CREATE PUBLICATION bank FOR TABLE docs WHERE (id > 1);
-		CREATE PROCEDURE renumber() LANGUAGE plpgsql AS $$ BEGIN FOR i IN 2..1000000000 LOOP
-			UPDATE docs SET id = id + 4999 WHERE id = i; COMMIT; PERFORM pg_sleep(0.001); END LOOP; END $$`)
+		CREATE PROCEDURE renumber() LANGUAGE plpgsql AS $$ BEGIN UPDATE docs SET id = 2000000000 WHERE id = 1; FOR i IN 2..1000000000 LOOP
+			UPDATE docs SET id = id + 4999 WHERE id = i; COMMIT; END LOOP; END $$`)
 	f := s.follow()
 	f.catchUp()
-	go func() { _ = s.try(`CALL renumber()`) }()          // until the test ends
-	s.sql(`UPDATE docs SET id = 2000000000 WHERE id = 1`) // its body must be read, as it enters the filter
-	f.matches()
+	go func() { _ = s.try(`CALL renumber()`) }()
+	f.awaitRunning("the row that enters the filter, and so is read from PostgreSQL", func() bool {
+		_, err := s.client.Get(t.Context(), "docs", []byte(`{"id":2000000000}`))
+		return err == nil
+	})
+	reach := s.source().Reach
+	f.awaitRunning("a whole position", func() bool { return s.source().LSN >= reach })
+	s.sql(`SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query = 'CALL renumber()'`)
+	f.matches("docs")
 }

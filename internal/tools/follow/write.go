@@ -11,8 +11,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/follow/changes"
 )
 
-// lanes is how many of the cluster's transactions or reads are under way at once.
-const lanes = 16
+// lanes is how many of the cluster's transactions are under way at once, and readLanes how many of its point reads.
+const lanes, readLanes = 16, 128
 
 // chunk is the most that each of those transactions writes. Its keys are consecutive, so most lie in one range, and need one round.
 var chunk = size{1000, 512 << 10}
@@ -49,7 +49,7 @@ func operations(writes []changes.Write) []client.Op {
 func (a *applier) complete(ctx context.Context, writes []changes.Write) (read []*changes.Write, _ error) {
 	unknown := map[*changes.Table][]*changes.Write{}
 	group, reading := errgroup.WithContext(ctx)
-	group.SetLimit(lanes)
+	group.SetLimit(readLanes)
 	for i := range writes {
 		if w := &writes[i]; a.rowsAhead.MustRead(w, a.position) {
 			unknown[w.Table], read = append(unknown[w.Table], w), append(read, w)
