@@ -222,6 +222,7 @@ Some entries keep words that the code and the manual no longer use.
 | [pull-failures](pull-failures.md) | What a failed or doubled `pull` leaves behind | |
 | [exec](exec.md) | Running a command only on a whole copy, and failing if any stage of it fails | |
 | [sources](sources.md) | Instants of a followed database only where its tables are whole, and fencing its followers | |
+| [follow](follow.md) | Following PostgreSQL, and finding what its stream leaves out | |
 | [sync](sync.md) | A partner's whole night in one command: when a target is up to date, and when a snapshot is due | |
 | [sync-postgresql](sync-postgresql.md) | Changing all tables in one transaction that reads them back before it commits | |
 | [sync-delta](sync-delta.md) | Delta tables in a bucket, whose files are removed safely with no lock and no clock | |

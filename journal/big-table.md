@@ -77,3 +77,31 @@ A storage node was killed in the middle, and started again 20 s later. This is o
 
 That night's slow partner saw 0.19 writes a row. [A night with production's 1.08](#a-smaller-table-with-productions-churn) ran on a table of 10 GB, with all nodes on one machine and one disk.
 It too passed every other gate and was void for latency. Its usual read p99 was **2.2** times the baseline's while quick partners were downloading. No single run on a large table has yet shown every promise kept.
+
+## Memory, time and cleanup at three billion rows
+
+This is arithmetic from that night's sizes and costs, under [the manual's assumptions](../docs/scale.md#three-billion-rows-an-extrapolation).
+
+| Memory | Reckoning | Each node |
+|---|---|--:|
+| Bloom filters, within the block cache | 141 million rows × 10 bits | 176 MB |
+| Write buffers | 11.7 MB/s, kept for 5 s | 60 MB |
+| Segments' totals, and the range map | 110,000 and 37,000 entries of about 150 bytes | 22 MB |
+| Lists of pieces, and the cache's index | Measured at these counts | 467 MB |
+| Rows | A node of 32 GB caches about a tenth. The disk must serve up to 9,000 random reads a second: 7,000 for replaced versions, 2,000 for reads. | |
+
+| Time | Reckoning | Result |
+|---|---|--:|
+| One copy, on a link that keeps up | The median partner took 0.69 GB of text a second. | 2 hours |
+| Forty copies in 6 hours | 44 TB on the wire | 127 MB/s from each export node |
+| Forty copies of one scheduled instant, as fast as possible | An export node of 4 cores sent 370 MB/s in the rush with wide rows. | 2.1 hours |
+| Export nodes' CPU for one scheduled instant | 0.8 s for each GB delivered, as in that rush | 46 core-hours |
+| The same for 40 instants that are minutes apart | 2.4 s for each GB. Instants that are hours apart cost more, because patches stop paying. | 132 core-hours |
+| Keeping an export node's rows current | Six used 1.7 to 2.4 cores together for 6,750 rows a second, and each of these gets 9,400. Plan for 8 cores. | Up to 3.3 cores |
+
+| Cleanup | Reckoning | Time |
+|---|---|--:|
+| Releasing an instant | One log entry in each range, where a pin has two | Seconds |
+| Files, after the last instant, or while up to seven others remain | Unlinked whole, at the [measured](../docs/storage.md#figures) 0.1 to 0.3 s for each GB of 182 | 18 to 55 s |
+| Files, when any ten of 40 instants that are hours apart end together | Nearly all are [unlinked whole](../docs/storage.md#figures), at the same rate. | Under a minute |
+| Rebuilding a dead node | 230 GB from eight peers, at 50 MB/s each | 10 min |
