@@ -29,8 +29,14 @@ func TestAnObserverThatHasRestartedLeavesAnEarlierInstantsSlicesToTheOther(t *te
 		for i := range int64(6) {
 			wantSlice(c.t, c.Cluster, open(c.t, c.Nodes[3+i%3], prepare(c.t, c.Cluster, share(4+i, 20))), share(4+i, 20))
 		}
+		release := c.second.HoldCores(c.t.Context())
+		c.second.DropCache()
+		id := c.Slice(base.NDJSON, share(0, 1))
+		time.Sleep(time.Minute) // in which it is idle, and the other is busy
+		release()
+		eventually(c.t, "the slice has been measured", func() bool { return c.Prepared(id) })
 		must.Equal(c.t, "rows that it scanned", c.first.Scanned.Load(), 0)
-		must.Equal(c.t, "rows that the other scanned", c.second.Scanned.Load(), int64(len(c.Rows)))
+		must.Equal(c.t, "rows that the other scanned", c.second.Scanned.Load(), int64(2*len(c.Rows)))
 	})
 }
 

@@ -35,11 +35,15 @@ func (h SectionHomes) observers(key base.Key) (working nodeList) {
 			working = append(working, h.working[i])
 		}
 	}
-	missed := func(n meta.Node) bool { return h.ts < h.supplier.conditionOf(n).Missed }
-	if len(working) == 2 && missed(working[0]) && !missed(working[1]) {
+	if len(working) == 2 && h.isColder(working[0], working[1]) {
 		slices.Reverse(working)
 	}
 	return working
+}
+
+// isColder reports whether one node has restarted since the instant, and another has not.
+func (h SectionHomes) isColder(node, other meta.Node) bool {
+	return h.ts < h.supplier.conditionOf(node).Missed && h.ts >= h.supplier.conditionOf(other).Missed
 }
 
 // Of returns a section's home. That is one of its observers if any works, so that no row crosses the network to be sorted.
@@ -53,13 +57,15 @@ func (h SectionHomes) Of(section base.Span) meta.Node {
 
 // askWithHelp puts a request to a section's home. If the other observer overtakes that and has a core for it, it asks that one too, and takes the first answer.
 // The home is not given up on, since the other has yet to do all that the home has done so far. That is work done twice, so only a few requests at a time get help.
+// One that has restarted would scan a section for each of them, so it helps only a home that is marked as slow.
 func (s *Supplier) askWithHelp(ctx context.Context, ts base.Timestamp, home meta.Node, section base.Span, ask func(context.Context, meta.Node) (derived, error)) (derived, error) {
 	counted := func(ctx context.Context, node meta.Node) (derived, error) {
 		defer s.awaitedHomes.begin(node.ID)()
 		return ask(ctx, node)
 	}
-	observers := s.SectionHomes(ts).observers(section.Start)
-	if len(observers) < 2 || observers[0].ID != home.ID {
+	homes := s.SectionHomes(ts)
+	observers := homes.observers(section.Start)
+	if len(observers) < 2 || observers[0].ID != home.ID || homes.isColder(observers[1], home) && !home.Slow {
 		return counted(ctx, home)
 	}
 	ctx, cancel := context.WithCancel(ctx)
