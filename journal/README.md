@@ -52,6 +52,7 @@ Some entries keep words that the code and the manual no longer use.
 | [one-machine](one-machine.md) | Nights on a single machine | |
 | [cost-of-what-changed](cost-of-what-changed.md) | The pin and the settlement night, against release 0.5 | Its settlement nights, by [passing-the-night](passing-the-night.md) |
 | [passing-the-night](passing-the-night.md) | Where the settlement night's time goes, and observers that make way for partners | Their putting work off, by [observing-effects](observing-effects.md) |
+| [saturated-tier](saturated-tier.md) | Why export nodes with too much to do all but stopped, and what a gigabyte of slices costs | |
 | [cost-of-the-fixes-after-0.4](cost-of-the-fixes-after-0.4.md) | What the fixes after release 0.4 cost a night | |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes after releases 0.2 and 0.3 cost a night | The reads that it measured, by [confirming-reads](confirming-reads.md) |
 | [scale](scale.md) | Hundreds of nodes, and tens of thousands of ranges | Its way of limiting a node's peers was replaced by [replica sets](replica-sets.md). |

@@ -77,4 +77,4 @@ A move for balance drops an observer only when the other one's node has all of i
 
 An observer begins with a Raft snapshot, its *seed*, and needs another if no voter's log still has the entries that it lacks. A storage node sends one seed at a time, and none while it takes part in a repair.
 
-A request that has waited 2 s for one observer turns to the other, if that one is far less busy. `tidemark_export_overtaken_total` counts those.
+A request that has waited 2 s for one observer turns to the other, if that one is far less busy and [has a core for it](saturated-tier.md#the-changes). An observer that has restarted is not the home of an earlier instant's sections, unless both have. `tidemark_export_overtaken_total` counts those.

@@ -49,7 +49,7 @@ The export nodes' cores limit the settlement night, and their disks do not. **So
 
 ## The design
 
-An export node keeps a copy of each table whose grants have conditions, sorted by the columns that those test. A file has up to 64 MiB of one range's segments, or 16 on a small node, in three parts.
+An export node keeps a copy of each table whose grants have conditions, sorted by the columns that those test. A file has up to 64 MiB of one range's segments, or 16 with little memory, or [256 with few cores](saturated-tier.md#the-changes), in three parts.
 
 - **The rows** are a sorted batch.
 - **The index** is a second sorted batch. For each row it has the key, the tested cells, and the length and checksum in both formats, for each of up to four sets of columns that grants show.
@@ -188,7 +188,7 @@ One profile of each build, for 1 GB on four busy cores, shows where the CPU went
 - **Most of the time to size now passes before the first slice has its size.** The fold is about 0.2 s of that on each node. We did not divide the rest among creating 376 exports, listing pieces, the observers' catching up, and reporting.
 - **The sorted batches remain.** They hold an instant's changed rows, and all of its rows for changes, for conditions that no grant has, and where there are no export nodes.
 - **Whole copies do not use the copy.** A piece of the table has a few rows of each bin, so it would read many times its own size. The scan is about a fifth of their cost. Slices as Parquet do use it.
-- **A node that restarts under a pinned instant scans its share,** since its logs are gone.
+- **A node that restarts under a pinned instant scans its share,** since its logs are gone, unless the other observer [still has its own](saturated-tier.md#the-changes).
 
 ## The rules at cluster version 6
 

@@ -138,7 +138,7 @@ One survivor lost 27% of its CPU to its host, and little was delivered in the mi
 
 ### What stands in the way
 
-These are the next things to try, in order. None has been tried.
+These were the next things to try. [A saturated tier](saturated-tier.md) has what came of the last two, and the cause that we had missed.
 
 1. **An observer should not need the old row.** Applying an `add` reads it, where the leader could send the new cells and totals. Failing that, one observer halves the cost, and may be the better default for export nodes this small.
 2. **Turning to the other observer repeats work when both are busy.** The third night had 4,056 such turns in its first 230 s. Its nodes sorted 11.8 GB and inherited 16.7, for 20 GB of tables.

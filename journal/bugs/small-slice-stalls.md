@@ -31,6 +31,7 @@ We ran that on the made-up clock, with one storage node, two export nodes, and t
 So it cures one case of three, and where the cache is small it has the table scanned over 12 times as much, for pieces that nobody has asked for. We did not keep it.
 Renewing lost copies would add more such scans. Rendering larger slices early has also [made partners late](../sorting-first.md#wrong-guesses).
 A whole fix needs a slice's rows or keys in storage that outlives a restart, which no cache is.
-[A standing copy](../standing-copy.md) is that for granted slices, and makes lost batches again without a scan. But its logs do not outlive a restart, so the node that restarts must still scan, unless the other observer answers first.
+[A standing copy](../standing-copy.md) is that for granted slices, and makes lost batches again without a scan. Its logs do not outlive a restart, so the other observer then stays the home, as `whole.TestSlicesWaitForNoScanWhenAnExportNodeRestartsAfterTheirInstant` shows.
+A slice still waits for a scan if both observers have restarted since its instant, if there is only one, or if no grant has its conditions.
 
 `export.TestASmallSliceIsServedAtOnceThoughItsBatchesWereLost` is expected to fail.
