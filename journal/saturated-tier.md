@@ -88,6 +88,10 @@ The export nodes' folders were on another file system than the storage nodes'. *
 So the bound on applying is what ends the collapse, and with 300 partners the other changes showed no gain. With 600 they cut the turns to about a sixth, and the sorting by a sixth to a half, and every night ended.
 The run of `aa618ff8` showed the false suspicions, and that of `9398ebad` the help from the node that returned. The number in time follows the machine's load, and shows nothing.
 
+## Three seeds
+
+The seeds of [the one-machine night](passing-the-night.md#three-seeds) are 9311, 9312 and 9313, with its command unchanged. They were named here before they were run.
+
 ## Many ranges
 
 `BenchmarkScale` now takes export nodes, and sizes a slice after each pin. With 4,000 ranges of one row on 6 + 3 nodes and eight busy cores, a pin took 2.55 to 2.56 s, and sizing 0.55 to 0.62 s.
