@@ -10,6 +10,8 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/quarrytide/tidemark/internal/format/parquetfile"
 )
 
 // Checkpoint returns the snapshot as a checkpoint, and the text of [LastCheckpoint] for it. It leaves out the tombstones from before some time.
@@ -40,7 +42,7 @@ func DecodeCheckpoint(file []byte) (actions []Action, err error) {
 			actions, err = nil, fmt.Errorf("it is damaged: %v", cause)
 		}
 	}()
-	opened, err := parquet.OpenFile(bytes.NewReader(file), int64(len(file)), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	opened, err := parquetfile.Open(bytes.NewReader(file), int64(len(file)), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
 	if err != nil {
 		return nil, err
 	}

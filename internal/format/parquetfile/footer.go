@@ -20,6 +20,7 @@ const (
 	magic = "PAR1"
 	// trailerEndBytes is the CRC and the length.
 	trailerEndBytes = 8
+	footerEndBytes  = 4 + len(magic)
 )
 
 var (
@@ -60,6 +61,35 @@ func appendFooter(dst []byte, footer *format.FileMetaData) ([]byte, error) {
 	return append(binary.LittleEndian.AppendUint32(dst, uint32(len(dst)-start)), magic...), err
 }
 
+// Open opens a file that may be damaged. The library takes as much memory as a length in the footer asks for, which would end the process.
+// So the footer is first skipped through, which fails unless it has all that its lengths promise.
+func Open(file io.ReaderAt, size int64, options ...parquet.FileOption) (*parquet.File, error) {
+	stored, err := readFooter(file, size)
+	if err != nil {
+		return nil, err
+	} else if thrift.Unmarshal(new(thrift.CompactProtocol), stored[:len(stored)-footerEndBytes], &struct{}{}) != nil {
+		return nil, errFooter
+	}
+	return parquet.OpenFile(file, size, options...)
+}
+
+// readFooter returns it with its length and the magic bytes.
+func readFooter(file io.ReaderAt, size int64) ([]byte, error) {
+	var end [footerEndBytes]byte
+	if size < int64(len(magic)+len(end)) {
+		return nil, errFooter
+	} else if _, err := file.ReadAt(end[:], size-int64(len(end))); err != nil {
+		return nil, err
+	}
+	length := int64(binary.LittleEndian.Uint32(end[:])) + int64(len(end))
+	if length > size || string(end[4:]) != magic {
+		return nil, errFooter
+	}
+	stored := make([]byte, length)
+	_, err := file.ReadAt(stored, size-length)
+	return stored, err
+}
+
 // describe makes a footer describe a file's row groups.
 func describe(footer *format.FileMetaData, groups []format.RowGroup) {
 	footer.RowGroups, footer.NumRows = groups, 0
@@ -72,16 +102,11 @@ func describe(footer *format.FileMetaData, groups []format.RowGroup) {
 // checkFooter makes a file's footer again from its trailers, which have checksums, and compares the two. It returns the labels.
 // Those, and the names of the table and the writer, are stored only in the footer, and so are taken as they are.
 func checkFooter(file *parquet.File, columns []schema.Column) (labels map[string]string, _ error) {
-	var end [4 + len(magic)]byte
-	if _, err := file.ReadAt(end[:], file.Size()-int64(len(end))); err != nil {
+	stored, err := readFooter(file, file.Size())
+	if err != nil {
 		return nil, err
 	}
-	stored := make([]byte, int(binary.LittleEndian.Uint32(end[:]))+len(end)) // the library has read that much
-	start := file.Size() - int64(len(stored))
-	if _, err := file.ReadAt(stored, start); err != nil {
-		return nil, err
-	}
-	groups, err := readTrailers(file, start)
+	groups, err := readTrailers(file, file.Size()-int64(len(stored)))
 	if err != nil {
 		return nil, err
 	}

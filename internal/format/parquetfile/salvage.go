@@ -39,7 +39,7 @@ func (s *Salvager) Add(ctx context.Context, file io.ReaderAt, size int64, done f
 	var reading sync.WaitGroup
 	defer func() { go func() { reading.Wait(); done() }() }()
 	defer blameFile(&err)
-	opened, err := parquet.OpenFile(file, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	opened, err := Open(file, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ const textPerPageByte = 3
 // trust the footer's counts and statistics, so it fails unless the footer and the pages' headers are those that a [Writer] gives those rows.
 func Unpack(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (labels map[string]string, err error) {
 	defer blameFile(&err)
-	opened, err := parquet.OpenFile(file, size)
+	opened, err := Open(file, size)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,7 @@ func Unpack(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (lab
 // UnpackFileOrPart is like [Unpack], but takes a part too. That has no trailers, so only its pages' CRCs and its count of rows are checked.
 func UnpackFileOrPart(ctx context.Context, w io.Writer, file io.ReaderAt, size int64) (err error) {
 	defer blameFile(&err)
-	opened, err := parquet.OpenFile(file, size)
+	opened, err := Open(file, size)
 	if err != nil {
 		return err
 	} else if opened.Metadata().CreatedBy != createdBy {
