@@ -118,7 +118,7 @@ func benchmarkBucket(b *testing.B, rows int) {
 	run, dir := ordersCluster(b, rows, append(store.Env(), "RCLONE_CONFIG="+os.DevNull, "RCLONE_S3_PROVIDER=SeaweedFS", "RCLONE_S3_ENV_AUTH=true", "RCLONE_S3_ENDPOINT="+store.Direct)...)
 	writeOrders(dir+"/orders.ndjson", rows+rows/100, 1)
 	run("tidemark load orders orders.ndjson --replace; rm orders.ndjson; tidemark snapshots create grown --tables orders")
-	run("for night in first second grown; do tidemark pull orders --snapshot $night -o - >/dev/null; done")
+	run("for night in first second grown; do tidemark pull orders --snapshot $night -o - >/dev/null; tidemark sync warm --snapshot $night; done") // so that neither way finds the node colder
 	ways := map[string]string{
 		"delta":  "tidemark sync s3://test/out --snapshot NIGHT",
 		"rclone": "tidemark sync out --snapshot NIGHT; rclone sync out/current/ :s3:test/out",

@@ -52,9 +52,17 @@ type filler struct {
 type openFile struct {
 	file
 	writer              *parquetfile.Writer
-	parquet             bytes.Buffer
+	parquet             chunks
 	text                hash.Hash
 	firstLine, lastLine []byte
+}
+
+// chunks keeps what is written to it. One growing buffer would take twice the memory.
+type chunks [][]byte
+
+func (c *chunks) Write(p []byte) (int, error) {
+	*c = append(*c, bytes.Clone(p))
+	return len(p), nil
 }
 
 // fill makes a draft whole.
@@ -217,7 +225,7 @@ func (f *filler) endFile(from client.Position) error {
 func (f *filler) store(o *openFile) (err error) {
 	o.TextSHA256 = hex.EncodeToString(o.text.Sum(nil))
 	if i := slices.IndexFunc(f.tab.sound, func(old file) bool { return old.TextSHA256 == o.TextSHA256 }); i >= 0 && f.hasSameColumns() {
-		o.file = f.tab.sound[i]
+		o.file, o.writer, o.parquet = f.tab.sound[i], nil, nil
 		return nil
 	}
 	if o.LastKey, err = f.schema.RoutingKey(o.lastLine); err != nil {
@@ -231,17 +239,24 @@ func (f *filler) store(o *openFile) (err error) {
 		return err
 	}
 	o.writer = nil // its memory is large
-	o.Name, o.Size, o.SHA256 = newFileName(f.draft.Version), int64(o.parquet.Len()), sha256Of(o.parquet.Bytes())
-	upload := f.tab.folder.Upload(f.ctx, o.Name)
+	return f.upload(o)
+}
+
+func (f *filler) upload(o *openFile) error {
+	o.Name = newFileName(f.draft.Version)
+	sum, upload := sha256.New(), f.tab.folder.Upload(f.ctx, o.Name)
 	defer upload.Abort()
-	if _, err := o.parquet.WriteTo(upload); err != nil {
-		return err
+	for i, chunk := range o.parquet {
+		if _, err := io.MultiWriter(sum, upload).Write(chunk); err != nil {
+			return err
+		}
+		o.Size, o.parquet[i] = o.Size+int64(len(chunk)), nil
 	}
 	if err := upload.Close(); err != nil {
 		return err
 	}
 	object, err := f.tab.folder.Stat(f.ctx, o.Name)
-	o.ETag = object.ETag
+	o.SHA256, o.ETag = hex.EncodeToString(sum.Sum(nil)), object.ETag
 	return err
 }
 

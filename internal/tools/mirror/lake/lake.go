@@ -48,9 +48,14 @@ type Target struct {
 	bucket *bucket.Bucket
 	unlock func()
 
-	mu     sync.Mutex // guards the rest while tables are fetched
-	number int64      // of this run's record; 0 before it has one
-	state  state
+	number int64 // of this run's record; 0 before it has one
+
+	mu      sync.Mutex // guards the next two while tables are fetched
+	state   state
+	changes int64 // counts those of the state
+
+	recording sync.Mutex // is held while the record is written
+	recorded  int64      // how many changes that has
 }
 
 // New returns the target for s3://bucket/prefix. It opens nothing yet.

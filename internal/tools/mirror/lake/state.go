@@ -157,16 +157,31 @@ func (t *Target) checkClaim(ctx context.Context) (earlier []string, _ error) {
 }
 
 // record changes the state durably. If it succeeds, any later run begins from that state or a later one.
+// Calls that wait for one write share the next.
 func (t *Target) record(ctx context.Context, change func(*state)) error {
 	t.mu.Lock()
-	defer t.mu.Unlock()
 	change(&t.state)
+	t.changes++
+	changes := t.changes
+	t.mu.Unlock()
+
+	t.recording.Lock()
+	defer t.recording.Unlock()
+	if t.recorded >= changes {
+		return nil
+	}
+	t.mu.Lock()
 	text, err := json.Marshal(t.state)
+	changes = t.changes
+	t.mu.Unlock()
 	if err == nil {
 		err = t.bucket.Put(ctx, fmt.Sprintf(recordName, t.number), text)
 	}
 	if err == nil {
 		_, err = t.checkClaim(ctx)
+	}
+	if err == nil {
+		t.recorded = changes
 	}
 	return err
 }
