@@ -234,3 +234,7 @@ If one of a pair is lost, the meta group *expels* that replica for good, and the
 In three zones, the one that has a single voter of the meta group also keeps a spare learner. While a zone is lost, two of its members [count together as one confirmed voter](tie-breakers.md), so that it can take the place of another that fails.
 
 Every change of voters is a joint change, and a new replica votes only once no quorum would need it. So a lone voter gives two newcomers their votes at once, and a voter that is down is swapped for its successor.
+
+In three zones, the meta group keeps [a spare learner](tie-breakers.md), so that a zone which returns can take the place of one that fails.
+
+No timeout is involved in a confirmation. A range that is created while a node runs begins confirmed there.

@@ -55,3 +55,5 @@ While a range confirms a read, a majority of the meta group's voters is asked to
 
 Each such answer, like each batch of timestamps, names the last version of the catalog that took a right away. A client is answered only once its node has that version.
 So a read needs the meta leader only for a moment after a node starts, while the range map has yet to show a split or a change of members, or if too few of the meta group's voters answer.
+
+The leader asks only its quickest follower, and the others too if that one is slow. A node that passes a read on asks the follower itself, so either way a read costs one round trip between nodes.

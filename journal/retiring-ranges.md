@@ -25,7 +25,7 @@ Only the last was built. The others lost on reasoning.
 
 ## The protocol
 
-[The manual](../docs/replication.md#retiring-ranges) has the three steps. `meta.TestEveryOrderOfARetirement` tries every order of them among prepares, commits, outcomes, a pin, splits, moves, and both kinds of recovery.
+[The manual](../docs/replication.md#ranges-and-placement) has the three steps. `meta.TestEveryOrderOfARetirement` tries every order of them among prepares, commits, outcomes, a pin, splits, moves, and both kinds of recovery.
 No old range ever goes away there, and any may be sent anything, which covers stale routes and old disks. It has two keys. With two transactions and five ranges it has 3.9 million states, and the quick run has 380,000. Each of its nine rules is needed:
 
 | Without the rule that | This happens |

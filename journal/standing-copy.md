@@ -198,3 +198,5 @@ Beside live traffic on the same disk, upkeep writes 64 KiB at a time, for a thir
 A table that has [schedules](../docs/schedules.md) is built only in the three hours before one is due, and loses its changed files three hours after, or when its slices end. Upkeep waits for up to three hours while a table has a measured export.
 
 A copy is removed within seconds of a change of its table's columns, or of the table's deletion. A file with a deleted or replaced row is built again after a minute, and five more for each GB that the node has copies of, up to three hours. It never keeps such a row for over six.
+
+Each file has an index of each row's length and checksum as the grants show it, and a *log* of the writes since it was built. At an instant the home sorts only the logged rows, and scans nothing. With the file's other rows they must match the write path's totals. A slice is then measured from the index and its own changed rows.
