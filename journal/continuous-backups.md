@@ -68,3 +68,46 @@ The temporary file has no name, and is encrypted with a key that only the proces
 When one run has written all of a table, its rows, length and checksum must be those that the cluster counted at the instant.
 
 A file used to be hashed before its first row was sent. From a bucket that would fetch it twice, so it is now hashed as it is sent, and the part is stored only if that matches.
+
+## Where it met other features
+
+- **Admission refused changes as it refuses slices** while live traffic crowds the storage nodes, and whole copies while partners fill the export nodes. That would have stopped a backup just when it had most to lose. It was found by reading. The present round is now refused only for lack of disk, and still goes at the governor's pace. Fresh copies wait like partners' exports.
+- **Rounds kept [empty ranges from being retired](bugs/rounds-keep-ranges-from-retiring.md).**
+- **Each range ended a pin with a range deletion,** for its one record of pieces. After each of those, Pebble's next read sorts all that its memtable has again, which took 22% of a storage node's CPU with 5,000 replicas. That record is now deleted by its key. With three storage nodes and an export node on four cores, and no writes, five rounds took 4.1 to 4.9 s in place of 5.3 to 6.4 s. The storage nodes' CPU fell by a tenth. A range that has history still needs a range deletion for that.
+
+## Measurements
+
+`scripts/backup-cost ./tidemark --key KEY` runs the bench's live load, 10,000 row writes and 10,000 reads a second on 5 million rows, first beside an encrypted backup into a folder and then alone. One machine of 32 cores had five storage nodes on 16 cores and two export nodes on eight.
+The loss is the longest time from one instant until the next could be restored. Each row is one run, and the phases of 25 to 60 s are shorter than the bench's method asks.
+
+| Interval | Rounds, s | Rows and MB in one | Loss, s | Read p99, ms, beside and alone | Storage nodes' cores | Export nodes' cores |
+|---|--:|--:|--:|--:|--:|--:|
+| 10 s | 0.6 to 0.7 | 52,000, 4.3 | 10.7 | 1.85, 1.78: 1.04 | 9.47, 9.37 | 0.37, 0.19 |
+| 10 s, with CPU taken by the host | 0.6 to 0.9 | 52,000, 4.3 | 10.9 | 4.45, 2.96: **1.50** | 11.04, 10.79 | 0.49, 0.24 |
+| 60 s | 1.1 | 244,000, 19.8 | 61.1 | 1.85, 1.78: 1.04 | 9.62, 9.51 | 0.32, 0.20 |
+| 20 s, 20,000 ranges, with CPU taken by the host | 10.2, 12.1 | 130,000, 10.6 | **47.7**, just after the first copy | 33.3, 26.6: **1.25** | 17.09, 17.64 | 6.17, 5.80 |
+
+The targets were a loss of 15 s at an interval of 10 s, and of 90 s by default, and under a tenth more read p99 and CPU. The two quiet runs meet them, with 2 to 3% more CPU in all nodes together.
+In the two others the machine's CPUs waited 56 s for the host's, where the quiet runs had 1 s. So it is not known how much of their rise is the backup's.
+
+The run with 20,000 ranges had eight storage nodes on 21 cores, each with eight times production's replicas, and they were nearly full without a backup. Its first copy took 37 s, and ran 12 s into the measured phase.
+By arithmetic its rounds give a loss of 72 s at the default interval. An interval of 10 s would **miss** 15 s there, since every range is armed, sealed, asked and released in each round: about 3 ms of CPU in all for each, even with no writes.
+Skipping the ranges without writes would not help production, where all have some.
+
+On four shared cores, with three storage nodes and an interval of 3 s, read p99 rose 1.44 and 1.63 times. And when the export node shared those cores with a load that nearly filled them, the governor kept a first copy of a million rows in 5,000 ranges from ending within 45 s.
+
+Restores were timed on those four cores, three times each, in turn with a `load` of the same rows from NDJSON. The backups were encrypted, and in a folder. The same on 32 cores did not end within the time that it was given, and printed nothing.
+
+| Rows | `load`, s | `restore`, s | `restore` with rounds of changes all over the table, s |
+|---|--:|--:|--:|
+| 500,000 | 0.9 to 1.1 | 1.0 to 1.2 | 1.3 to 1.4 |
+| 2,000,000 | 3.1 to 3.7 | 3.1 to 3.6 | 4.4 to 4.6 |
+
+The merge parses every row's key, and sums every row, which is the likely cause of its third more.
+
+## What is left
+
+- A round that is killed begins again, and has one process. At 5 TB that makes the first copy, or that of an altered table, hours long, and no instant is covered meanwhile.
+- The writer does not read its old files again, so only `verify` finds one that is lost. `backups delete` then makes it begin a new chain.
+- Each entry lists every table. A thousand tables would make about 300 KB a round, and that was not run.
+- A table with a column `_op` has no changes, and is copied in every round.
