@@ -81,3 +81,7 @@ A piece is cached on one export node. Behind one shared public URL, a request re
 
 The last needed no change to the product. `TestTheDocumentedProxyForExportNodesWorks` runs the documented configuration, and kills the export nodes one after the other.
 We chose by reasoning, and have not measured what the second hop costs a night.
+
+## The rules at cluster version 6
+
+A DELETE gets 504 `outcome_unknown` in place of 429 and 503, because a proxy may have sent it to another node first.

@@ -44,6 +44,8 @@ An export node is slow if it stands still for so long that requests wait 100 ms 
 
 If another node fails meanwhile, elections and writes go at the pace of the slow one. While its syncs take from 1.5 to 5 s, it then keeps the ranges that have no quorum without it, and a write can take four syncs.
 
+A slow node keeps a range while its syncs take from 1.5 to 5 s and that range has no quorum without it, since an election would then only stop the range.
+
 ## Time lost, and not samples
 
 The first rule missed a disk that stalls for 800 ms of each second, since that is one long sync among many quick ones. It took 18 to over 40 s to find a process that freezes for as long, since it counted ticks, and capped a stall at 100 ms.
