@@ -4,7 +4,7 @@
 
 Every earlier night had a table of 15 GB at most, which is 300 times smaller than production's. We ran the largest that our machines' disks hold: 60 million rows of 1,667 bytes,
 on 16 storage nodes with 5 GB of memory and 18 GB of files each. It took six export nodes, because four had too little disk for a copy of the table and its cache.
-[The scale page](../docs/scale.md#a-table-of-100-gb) has the command and the figures.
+[The scale page](../docs/scale.md#what-earlier-releases-did) has the command and the figures.
 
 ## The first attempt failed before any export
 

@@ -72,3 +72,6 @@ The two expiries let one wrong clock lengthen a lease, so [each voter now has it
 
 A clock that has gone back by over a minute does not count. If no majority of the clocks agreed when the lease was granted, each is compared with its own reading from then, and `expires_at` is corrected once most agree.
 Every node also times the leases that it knows of, so one that ran through the outage ends them on time.
+
+A lease runs on the cluster's own time, which most of the meta group's voters count on through a failover, and which no wall clock moves. That time leaves out an outage in which most of them restart.
+So a lease that has crossed such an outage also goes by their wall clocks: its export is served while most are before its `expires_at`, ends once most are past it, and answers 503 otherwise. Set the wrong clocks right to end the 503s.

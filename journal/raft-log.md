@@ -41,3 +41,5 @@ copy the same entries round and round.
 
 Every write needs the row that it replaces, so the leader passes what it read from its store to its followers. Idle ranges sleep, and send no Raft messages.
 An election times out after 0.7 to 1.4 s, but that clock stands still while a member is saving its vote. It runs up to four times slower after terms that have committed nothing.
+
+The log drops its oldest segment once the store's own flushes have covered it.

@@ -83,3 +83,7 @@ A life of three episodes covers two or three virtual minutes, and takes about 6 
 A life takes one to six storage nodes through random episodes of kills, power cuts, pauses, partitions, bad disks, wrong clocks and changes of nodes, which `episodes.go` lists. Then all faults are mended, and the cluster must heal, with an operator only where the manual needs one.
 A life that fails keeps its log, and prints the command that replays it. That may take several tries, since a seed does not fix the order of goroutines.
 A pause holds up only a machine's network, and the commands do not run. A power cut begins a new boot, with nothing in memory.
+
+## The rules at cluster version 6
+
+With 16 cores or more, several tests run at once, each in its own process.
