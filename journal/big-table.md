@@ -105,3 +105,6 @@ This is arithmetic from that night's sizes and costs, under [the manual's assump
 | Files, after the last instant, or while up to seven others remain | Unlinked whole, at the [measured](../docs/storage.md#figures) 0.1 to 0.3 s for each GB of 182 | 18 to 55 s |
 | Files, when any ten of 40 instants that are hours apart end together | Nearly all are [unlinked whole](../docs/storage.md#figures), at the same rate. | Under a minute |
 | Rebuilding a dead node | 230 GB from eight peers, at 50 MB/s each | 10 min |
+
+The log holds 45 to 90 s of a node's writes at this rate. For a node that is away, its peers [keep more](../docs/failures.md#reboots-and-dead-nodes): up to 7 GB each for ten minutes.
+Uniform writes also keep every range awake. With 940 replicas and [the benchmark's load](../docs/scale.md#a-node-with-productions-counts), a node used about one core in all.

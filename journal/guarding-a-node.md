@@ -39,3 +39,5 @@ it is a peer's, and is not counted there. The systemd unit's million descriptors
 ## The rules at cluster version 6
 
 A user's quota counts as a full disk, but a node sees it only once it is reached, so levels 1 to 4 do not act. For that case a storage node holds up to 256 MiB in files without names, which `du` does not show. It gives them up at the quota, and refuses writes until it has them back.
+
+A node looks a few seconds ahead, so it counts what it is about to write as used, and what it is about to free as free.

@@ -118,3 +118,5 @@ A slice's piece is rendered from rows that those homes send, or beside them if o
 
 For [changes](../docs/changes.md), the sorted rows are the versions that only one of the two instants sees. The history has the old ones, and their keys lead to the new, so most pieces need no scan.
 They are checked against the totals of both instants, or around a change of columns, only against their counts of rows.
+
+A slice's sections and pieces end where a hash of a row says so, and so show nothing of other rows.

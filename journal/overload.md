@@ -218,3 +218,5 @@ A transaction of 3 MiB or more first reserves room on every live node that will 
 A node limits its transactions under way at each leader, by the time that the leader's Raft rounds take.
 Further transactions wait in a queue, and the oldest goes first. So a burst, a short stall, a failover or a slow host only delays transactions, unless it fills that queue.
 A range that is hot or stuck has a limit of its own, so it delays no other. A transaction that waits for a silent range gives up its places at the leaders that go on answering.
+
+An overloaded node sets `Retry-After` from 1 to 3 s, so that clients return no faster than it commits.

@@ -85,3 +85,5 @@ We chose by reasoning, and have not measured what the second hop costs a night.
 ## The rules at cluster version 6
 
 A DELETE gets 504 `outcome_unknown` in place of 429 and 503, because a proxy may have sent it to another node first.
+
+A proxy's default settings work, since no call is silent for over 30 s and downloads turn nginx's buffering off.
