@@ -72,7 +72,7 @@ All 456 exports, at 21 positions, equalled a replay of `test_decoding`'s output 
 
 - A partition that is attached with rows and detached again between two looks, with no write to it. The positions in between lack its rows.
 - In a publication of all tables or of a schema, a spell as an unlogged table between two looks that a `TRUNCATE` follows, or that a schedule's time falls after before the follower has caught up.
-- A server that was put back from a copy of its disk, slot and all, and whose log has since passed the follower's position on the same timeline.
+- [Some cases](bugs/follow-unseen.md#what-is-left) of a server that was put back from a copy of its disk, and of a new partition that was detached and attached again.
 
 `sources verify` finds whatever of that lasts.
 

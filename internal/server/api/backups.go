@@ -1,8 +1,8 @@
 package api
 
 import (
-	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
@@ -52,6 +52,9 @@ func (s *server) replyBackup(c *call, name string, take func() (meta.Snapshot, b
 		return err
 	}
 	backup.Settings.SigningKey, backup.Settings.Drops = signingKey.Seed(), drops
+	if err = s.fitToSources(c, &backup); err != nil {
+		return err
+	}
 	s.audit(c, "keys read for a backup", "snapshot", name)
 	return s.replyLong(c, len(backup.Tables)+len(backup.Settings.Keys), func() any { return backup })
 }
@@ -114,9 +117,6 @@ func describeInstant(v *meta.View, s meta.Snapshot, settings meta.Settings) (cli
 				return b, err
 			}
 			held[table.Definition.Name], b.Tables = true, append(b.Tables, table)
-			if part.Part && !hasColumnsOf(v, part.TS, id) {
-				dropGrantsOn(b.Settings.Keys, table.Definition.Name)
-			}
 		}
 	}
 	for _, source := range v.Sources {
@@ -146,18 +146,54 @@ func describeHeld(v *meta.View, s meta.Snapshot, id base.TableID) (client.Backup
 	return table, nil
 }
 
-// hasColumnsOf reports whether the present table of a name has the columns that it had at an instant.
-func hasColumnsOf(v *meta.View, ts base.Timestamp, id base.TableID) bool {
-	then := v.SchemaAt(ts, id)
-	now := v.Table(then.Definition().Name)
-	return now != nil && reflect.DeepEqual(now.Schema.Definition(), then.Definition()) && (now.Schema.Revision() == then.Revision() || now.ID != id && now.Schema.Revision() == 0)
+// fitToSources gives a backup the drops and grants of each source's own instant. That may be from before a change of columns, since a backup does not wait for a follower.
+func (s *server) fitToSources(c *call, b *client.Backup) error {
+	const present = ^base.Timestamp(0)
+	drops := map[base.Timestamp][]client.Drop{}
+	for _, t := range b.Tables {
+		if t.Source == nil {
+			continue
+		}
+		for _, instant := range []base.Timestamp{t.SnapshotTS, present} {
+			if drops[instant] != nil {
+				continue
+			}
+			listed, err := s.dropsAt(c, instant)
+			if err != nil {
+				return err
+			}
+			drops[instant] = listed
+		}
+		fitSettings(&b.Settings, t.Definition, drops[t.SnapshotTS], drops[present])
+	}
+	return nil
 }
 
-// dropGrantsOn is for a source that is taken from before a change of columns. The names in a grant could mean other columns there, and yet the backup must not wait for the follower.
-func dropGrantsOn(keys []client.HashedKey, table string) {
-	for i := range keys {
-		keys[i].Grants = slices.DeleteFunc(keys[i].Grants, func(g client.Grant) bool { return g.Table == table })
+// fitSettings leaves a grant on a table what it shows of an earlier instant: no later column, and nothing if it has a condition on one.
+func fitSettings(s *client.Settings, table client.Table, dropsThen, dropsNow []client.Drop) {
+	own := func(d client.Drop) bool { return d.Table == table.Name }
+	later := func(name string) bool {
+		return !slices.ContainsFunc(table.Columns, func(c client.Column) bool { return c.Name == name }) ||
+			slices.ContainsFunc(dropsNow, func(d client.Drop) bool { return own(d) && d.Column == name && !slices.Contains(dropsThen, d) })
 	}
+	for i := range s.Keys {
+		k := &s.Keys[i]
+		k.Grants = slices.DeleteFunc(k.Grants, func(g client.Grant) bool {
+			return g.Table == table.Name && slices.ContainsFunc(g.Where, func(w client.Condition) bool { return later(w.Column) })
+		})
+		for j, g := range k.Grants {
+			if g.Table == table.Name {
+				k.Grants[j].Columns = slices.DeleteFunc(slices.Clone(g.Columns), later)
+			}
+		}
+	}
+	s.Drops = slices.DeleteFunc(s.Drops, own)
+	for _, d := range dropsThen {
+		if own(d) {
+			s.Drops = append(s.Drops, d)
+		}
+	}
+	slices.SortStableFunc(s.Drops, func(a, b client.Drop) int { return strings.Compare(a.Table, b.Table) })
 }
 
 func describeHashed(k meta.Key) client.HashedKey {

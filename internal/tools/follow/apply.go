@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ type applier struct {
 	// probe is the latest look at PostgreSQL, and unpassed has earlier ones that the position has yet to pass.
 	probe    upstream.Probe
 	unpassed []upstream.Probe
+	// slotRestart is from the last look at the slot, and is on the server's disk by the next.
+	slotRestart changes.LSN
 	// releaseAt is the position from which the source may be released, if someone waits for that.
 	releaseAt                       changes.LSN
 	probedAt, committedAt, slotSeen time.Time
@@ -73,12 +76,19 @@ func (s *session) stream(ctx context.Context) error {
 		place: place{time: latest(source.Time, s.note.Time), split: source.Split || position < reach, reach: reach, ahead: reach},
 	}
 	s.Notify(fmt.Sprintf("following publication %q from %v", s.Publication, s.note.start(position)))
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return stream.Run(ctx, changes.NewDecoder(tables), a.queue.add) })
-	group.Go(func() error { return a.run(ctx) })
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return stream.Run(running, changes.NewDecoder(tables), a.queue.add) })
+	group.Go(func() error { return a.run(running) })
 	err = group.Wait()
 	_ = a.sending.Wait() // its context has ended
-	return err
+	if !upstream.IsBadText(err) {
+		return err
+	}
+	// The stream can never pass that row, and does not say whose it is. A copy fails with the table's name unless the row has been mended.
+	for _, n := range s.note.Tables {
+		n.Stale = "may have had text that is not Unicode (" + err.Error() + ")"
+	}
+	return cmp.Or(s.save(ctx), errReshaped)
 }
 
 func (a *applier) run(ctx context.Context) error {
@@ -221,7 +231,11 @@ func (a *applier) check(ctx context.Context, b batch, afresh bool) error {
 	slot, err := a.conn.Slot(ctx, a.slot)
 	a.slotSeen = time.Now()
 	a.Progress.heldBytes.Store(slot.HeldBytes)
-	return err
+	if err != nil {
+		return err
+	}
+	a.note.Stored, a.slotRestart = max(a.note.Stored, a.slotRestart), slot.Restart
+	return a.save(ctx)
 }
 
 func (a *applier) look(ctx context.Context) error {

@@ -183,7 +183,7 @@ func (c *copier) beginCopy(ctx context.Context, t *upstream.Table, there client.
 		c.Notify(fmt.Sprintf("copying table %q", name))
 		request.Definition = &t.Definition
 	}
-	if change, needed := columnChange(there, t.Definition); exists && needed {
+	if change, needed := columnChange(there, t.Definition, n.Dropped...); exists && needed {
 		err = c.alter(ctx, name, change)
 	}
 	if err != nil {

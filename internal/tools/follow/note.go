@@ -25,6 +25,8 @@ type note struct {
 	Slot        string
 	// Start is where the slot begins, and zero until it has been made.
 	Start changes.LSN
+	// Stored is a position that the slot has had on the server's disk, so that no crash takes it further back.
+	Stored changes.LSN `json:",omitempty"`
 	// Reach and Time are those of the latest rows that were read from the tables, and not from the stream.
 	Reach  changes.LSN
 	Time   time.Time
@@ -101,6 +103,7 @@ func (n *note) start(position changes.LSN) changes.LSN {
 func (t *tableNote) reshape(now *upstream.Table, at changes.LSN) {
 	was := t.Shape
 	t.Shape = now.Shape
+	t.noteDropped(was)
 	switch same := was.Equal(now.Shape); {
 	case t.Stale != "":
 	case t.Copy != nil && !same:
@@ -109,10 +112,24 @@ func (t *tableNote) reshape(now *upstream.Table, at changes.LSN) {
 		t.Copy = nil
 	case was.Published != now.Shape.Published:
 		t.Stale = "has been made again, or is published in another way"
+	case was.Guard != now.Shape.Guard:
+		t.Stale = "has had its key made again"
 	case !same:
 		t.Stale = t.reshapeStorage(was, now, at)
 		if t.Stale == "" {
 			t.Stale = t.reshapeColumns(was, now, at)
+		}
+	}
+}
+
+// noteDropped lists the names that no longer stand for the columns that they did. Partners' grants must not pass to other columns by those.
+func (t *tableNote) noteDropped(was upstream.Shape) {
+	for _, old := range was.Columns {
+		stays := func(c upstream.ColumnShape) bool {
+			return c.Name == old.Name && (c.Number == old.Number || was.OID != t.Shape.OID)
+		}
+		if !slices.ContainsFunc(t.Shape.Columns, stays) && !slices.Contains(t.Dropped, old.Name) {
+			t.Dropped = append(t.Dropped, old.Name)
 		}
 	}
 }
@@ -132,9 +149,14 @@ func (t *tableNote) reshapeStorage(was upstream.Shape, now *upstream.Table, at c
 		}
 	}
 	for holder := range now.Shape.Storage {
-		if was.Storage[holder] == "" {
-			t.Attached = append(t.Attached, holder)
+		if was.Storage[holder] != "" {
+			continue
+		} else if t.Arrivals == nil {
+			t.Arrivals = map[uint32]changes.Arrival{}
 		}
+		arrival := now.Arrivals[holder]
+		arrival.Seen = at
+		t.Attached, t.Arrivals[holder] = append(t.Attached, holder), arrival
 	}
 	return ""
 }
@@ -144,10 +166,12 @@ func (t *tableNote) reshapeStorage(was upstream.Shape, now *upstream.Table, at c
 func (t *tableNote) reshapeColumns(was upstream.Shape, now *upstream.Table, at changes.LSN) string {
 	for _, old := range was.Columns {
 		i := slices.IndexFunc(now.Shape.Columns, func(c upstream.ColumnShape) bool { return c.Number == old.Number })
-		if i < 0 {
-			t.Dropped = append(t.Dropped, old.Name)
-		} else if !now.Shape.Columns[i].Continues(old) {
+		switch {
+		case i < 0:
+		case !now.Shape.Columns[i].Continues(old):
 			return fmt.Sprintf("has had its column %q renamed, or its type changed", old.Name)
+		case len(now.Shape.Columns[i].Labels) > len(old.Labels):
+			t.believeOnly(old, at)
 		}
 	}
 	next := was.LastColumn + 1
@@ -163,7 +187,25 @@ func (t *tableNote) reshapeColumns(was upstream.Shape, now *upstream.Table, at c
 			t.Added = map[string]changes.LSN{}
 		}
 		t.Added[c.Name] = at
+		if len(c.Labels) > 0 {
+			t.believeOnly(upstream.ColumnShape{Name: c.Name}, at)
+		}
 		next++
 	}
 	return ""
+}
+
+// believeOnly has rows read from PostgreSQL if, up to a position, the stream gives them a label that a column had not been seen to have.
+func (t *tableNote) believeOnly(seen upstream.ColumnShape, until changes.LSN) {
+	old := changes.OldLabels{Column: seen.Name, Until: until}
+	for _, label := range seen.Labels {
+		old.Texts = append(old.Texts, label.Text)
+	}
+	t.Labels = append(t.Labels, old)
+}
+
+// forgetUpTo forgets what matters only to the stream before a position.
+func (t *tableNote) forgetUpTo(position changes.LSN) {
+	t.Labels = slices.DeleteFunc(t.Labels, func(old changes.OldLabels) bool { return old.Until <= position })
+	maps.DeleteFunc(t.Arrivals, func(_ uint32, a changes.Arrival) bool { return a.Seen <= position })
 }

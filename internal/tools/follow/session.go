@@ -76,6 +76,16 @@ func (s *session) open(ctx context.Context) error {
 	origin, lost, err := s.examine(ctx, source)
 	if err != nil {
 		return err
+	} else if origin != s.note.Origin { // a standby's copy of the slot may be behind
+		s.note.Stored = 0
+	}
+	if lost == "" && s.note.Start != 0 {
+		lost, err = s.rewound(ctx, source)
+	}
+	if err != nil {
+		return err
+	} else if lost != "" && !s.Recopy {
+		return needsRecopy(lost)
 	}
 	if lost != "" || s.note.Slot == "" {
 		err = s.beginAfresh(ctx, origin, lost)
@@ -147,10 +157,14 @@ func (s *session) examine(ctx context.Context, source client.Source) (_ upstream
 	case s.note.Slot != "" && s.note.Publication != s.Publication && !s.Recopy:
 		return origin, "", upstream.Unfit("the source %s follows the publication %q: give that, another --name, or --recopy to copy its tables afresh", s.Name, s.note.Publication)
 	case lost != "" && !s.Recopy:
-		return origin, "", upstream.Unfit("%s, so changes would be missed: pass --recopy to copy the tables afresh", lost)
+		return origin, "", needsRecopy(lost)
 	}
 	_, err = s.tablesToDrop(ctx, source.Tables)
 	return origin, lost, err
+}
+
+func needsRecopy(lost string) error {
+	return upstream.Unfit("%s, so changes would be missed: pass --recopy to copy the tables afresh", lost)
 }
 
 // slotFault returns why the slot cannot send all that follows a position, if it cannot.
@@ -202,10 +216,18 @@ func (s *session) beginAfresh(ctx context.Context, origin upstream.Origin, lost 
 	if err == nil && (diverged != "" || s.note.Slot == "") {
 		_, err = s.follower.Restart(ctx)
 	}
-	if err == nil {
-		s.note = &note{Format: noteFormat, Origin: origin, Publication: s.Publication, Slot: upstream.NewSlotName(s.Name), Tables: map[string]*tableNote{}}
+	if err != nil {
+		return err
 	}
-	return err
+	tables := map[string]*tableNote{}
+	for name, n := range s.note.Tables { // the cluster's columns are still those
+		if origin.System != s.note.Origin.System || origin.Database != s.note.Origin.Database {
+			n.Shape.OID = 0
+		}
+		tables[name] = &tableNote{Shape: n.Shape, History: changes.History{Dropped: n.Dropped}, Stale: "has a new slot"}
+	}
+	s.note = &note{Format: noteFormat, Origin: origin, Publication: s.Publication, Slot: upstream.NewSlotName(s.Name), Tables: tables}
+	return nil
 }
 
 func (s *session) createSlot(ctx context.Context) (err error) {

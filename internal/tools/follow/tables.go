@@ -30,6 +30,7 @@ func (s *session) prepareTables(ctx context.Context) error {
 		if n := s.note.Tables[name]; n == nil || !exists && !n.needsCopy() {
 			s.note.Tables[name] = &tableNote{Stale: "is new"}
 		}
+		s.note.Tables[name].forgetUpTo(changes.LSN(s.follower.Source().LSN))
 	}
 	if err = s.noteShapes(ctx); err != nil {
 		return err
@@ -165,15 +166,18 @@ func (s *session) dropTables(ctx context.Context, names []string) (err error) {
 	return err
 }
 
-// columnChange returns what gives a table of the cluster the columns of another.
-func columnChange(there, wanted client.Table) (change client.TableChange, needed bool) {
+// columnChange returns what gives a table of the cluster the columns of another. Outside the key, some names may stand for other columns than they did.
+func columnChange(there, wanted client.Table, others ...string) (change client.TableChange, needed bool) {
+	isOther := func(c client.Column) bool {
+		return slices.Contains(others, c.Name) && !slices.Contains(wanted.PrimaryKey, c.Name)
+	}
 	for _, c := range there.Columns {
-		if !hasColumn(wanted, c) {
+		if !hasColumn(wanted, c) || isOther(c) {
 			change.Drop = append(change.Drop, c.Name)
 		}
 	}
 	for _, c := range wanted.Columns {
-		if !hasColumn(there, c) {
+		if !hasColumn(there, c) || isOther(c) {
 			change.Add = append(change.Add, c)
 		}
 	}
@@ -204,7 +208,9 @@ func (s *session) alterInPlace(ctx context.Context, t *upstream.Table, there cli
 }
 
 func (s *session) alter(writing context.Context, table string, change client.TableChange) error {
-	if _, err := s.client.AlterTable(writing, table, change); err != nil {
+	if _, err := s.client.AlterTable(writing, table, change); client.CodeOf(err) == client.InUse {
+		return upstream.Unfit("the columns of table %q cannot change as they have in PostgreSQL: %s, and then follow again", table, err.Error())
+	} else if err != nil {
 		return fmt.Errorf("changing the columns of table %q: %w", table, err)
 	}
 	for _, name := range change.Drop {

@@ -28,7 +28,7 @@ type Change struct {
 	Table *Table
 	// Old is the row's key before, and Key its key afterwards. Each is empty if there is no such row.
 	Old, Key string
-	// Row is nil if it is deleted, or has a value that the cluster cannot hold.
+	// Row is nil if it is deleted, or has a value that the cluster cannot hold or that is not to be believed.
 	Row schema.Row
 	// Kept has the columns whose values were not sent. They are null in Row.
 	Kept []int
@@ -76,8 +76,10 @@ type Decoder struct {
 	piece     Piece
 	open      bool
 	described uint32 // by the last message. Before a partition's first change, that is the partition, although the change names its root.
-	old, new  [][]byte
-	slab      []byte
+	// unsure has the tables of which the transaction has written to a partition that it has itself attached. It may have emptied that again unseen.
+	unsure   []*Table
+	old, new [][]byte
+	slab     []byte
 }
 
 // NewDecoder returns a decoder for a new connection.
@@ -119,6 +121,7 @@ func (d *Decoder) take(data []byte) error {
 	switch m := message.(type) {
 	case *pglogrepl.BeginMessage:
 		d.piece, d.open = Piece{XID: m.Xid, Time: m.CommitTime, Reach: m.FinalLSN + 1}, true
+		d.unsure = nil
 	case *pglogrepl.CommitMessage:
 		d.piece.End, d.open, d.described = m.TransactionEndLSN, false, 0
 	case *pglogrepl.RelationMessage:
@@ -147,8 +150,11 @@ func (d *Decoder) change(m rowMessage) (err error) {
 	d.described = 0
 	if t == nil {
 		return nil
-	} else if partition != 0 && partition != m.relation && !slices.Contains(t.Partitions, partition) {
-		return &Gap{t.Name, "has had another partition for a while"}
+	} else if partition != 0 && partition != m.relation {
+		err = d.checkPartition(t, partition)
+	}
+	if err != nil {
+		return err
 	}
 	r := d.relations[m.relation]
 	if r == nil {
@@ -196,6 +202,44 @@ func (d *Decoder) change(m rowMessage) (err error) {
 	return nil
 }
 
+// checkPartition goes before a partition's first change since it was described.
+func (d *Decoder) checkPartition(t *Table, partition uint32) error {
+	switch arrival := t.Arrivals[partition]; {
+	case !slices.Contains(t.Partitions, partition):
+		return &Gap{t.Name, "has had another partition for a while"}
+	case arrival.mayHaveLost(&d.piece):
+		return &Gap{t.Name, "has got a partition that may have been truncated or detached since"}
+	case slices.Contains(arrival.Attachers, d.piece.XID) && !slices.Contains(d.unsure, t):
+		d.unsure = append(d.unsure, t)
+	}
+	return checkIdentity(t, d.relations[partition].message)
+}
+
+// checkIdentity fails if a change of the key would not be sent.
+func checkIdentity(t *Table, m *pglogrepl.RelationMessage) error {
+	for _, c := range m.Columns {
+		if place, known := t.Schema.Column(c.Name); known && !t.Columns[place].Nullable && c.Flags&keyFlag == 0 {
+			return &Gap{t.Name, "has had another replica identity for a while"}
+		}
+	}
+	return nil
+}
+
+// newLabel returns the place of a column whose value in the new tuple is not to be believed, or -1. It prefers one of the key.
+func (d *Decoder) newLabel(t *Table) int {
+	found := -1
+	for _, old := range t.Labels {
+		if d.piece.Reach > old.Until {
+			continue
+		}
+		place, known := t.Schema.Column(old.Column)
+		if known && d.new[place] != nil && !slices.Contains(old.Texts, string(d.new[place])) && (found < 0 || !t.Columns[place].Nullable) {
+			found = place
+		}
+	}
+	return found
+}
+
 func unfitKey(t *Table, err error) error {
 	return &Gap{t.Name, "has had a key that cannot be held (" + err.Error() + ")"}
 }
@@ -211,8 +255,12 @@ func (d *Decoder) convert(c *Change, r *relation, m *rowMessage, hasOld bool) (e
 	if cap(d.slab) < slabBytes/64 {
 		d.slab = make([]byte, 0, slabBytes)
 	}
+	doubted := d.newLabel(c.Table)
+	if doubted >= 0 && !c.Table.Columns[doubted].Nullable {
+		return &Gap{c.Table.Name, "has got a new label of an enum in its key"}
+	}
 	row, unfit := r.converter.AppendRow(d.slab, d.new)
-	if unfit == nil {
+	if unfit == nil && doubted < 0 && !slices.Contains(d.unsure, c.Table) {
 		c.Row, c.Key, d.slab = slices.Clip(row), c.Table.KeyOf(row), row[len(row):]
 		return nil
 	}
@@ -234,10 +282,11 @@ func (r *relation) match(t *Table) error {
 			place = -1
 		case !known || place < last:
 			return &Gap{t.Name, fmt.Sprintf("has had another column %q for a while", c.Name)}
-		case !t.Columns[place].Nullable && c.Flags&keyFlag == 0:
-			return &Gap{t.Name, "has had another replica identity for a while"}
 		}
 		r.places[i], last = place, max(last, place)
+	}
+	if err := checkIdentity(t, r.message); err != nil {
+		return err
 	}
 	for place, c := range t.Columns {
 		if !slices.Contains(r.places, place) {

@@ -24,6 +24,28 @@ type History struct {
 	// Added has the columns that transactions before some position may lack, and Dropped those that they may have besides.
 	Added   map[string]LSN `json:",omitempty"`
 	Dropped []string       `json:",omitempty"`
+	// Labels and Arrivals are of what came between two looks at the catalog, and so may have changed again unseen.
+	Labels   []OldLabels        `json:",omitempty"`
+	Arrivals map[uint32]Arrival `json:",omitempty"`
+}
+
+// OldLabels are the only values of an enum's column that are to be believed up to a position. A newer label may have been renamed since it was written.
+type OldLabels struct {
+	Column string
+	Texts  []string
+	Until  LSN
+}
+
+// Arrival describes a partition that was first seen at some position.
+type Arrival struct {
+	Seen      LSN
+	Rewritten bool     `json:",omitempty"`
+	Attachers []uint32 `json:",omitempty"` // the transactions that last attached it and its parents
+}
+
+// mayHaveLost reports whether the partition may have been truncated or detached, unseen, after a transaction wrote to it.
+func (a Arrival) mayHaveLost(p *Piece) bool {
+	return p.Reach <= a.Seen && (a.Rewritten || slices.ContainsFunc(a.Attachers, func(xid uint32) bool { return int32(p.XID-xid) < 0 }))
 }
 
 // Table is one of the publication's tables.

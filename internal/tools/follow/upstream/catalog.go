@@ -29,11 +29,11 @@ func (p *Publication) Table(name string) *Table {
 	return nil
 }
 
-// ReadsAs reports whether two descriptions have the same tables, columns and partitions, so that a decoder of one serves for the other.
+// ReadsAs reports whether two descriptions have the same tables, columns, labels and partitions, so that a decoder of one serves for the other.
 func (p *Publication) ReadsAs(other *Publication) bool {
 	return slices.EqualFunc(p.Tables, other.Tables, func(a, b *Table) bool {
 		return a.relation == b.relation && a.filter == b.filter && maps.Equal(a.holders, b.holders) && reflect.DeepEqual(a.Definition, b.Definition) &&
-			slices.EqualFunc(a.Shape.Columns, b.Shape.Columns, func(x, y ColumnShape) bool { return x.Number == y.Number })
+			slices.EqualFunc(a.Shape.Columns, b.Shape.Columns, func(x, y ColumnShape) bool { return x.Number == y.Number && maps.Equal(x.Labels, y.Labels) })
 	})
 }
 
@@ -57,6 +57,7 @@ type relationRow struct {
 	Secured, SendsGenerated bool
 	Columns                 []columnRow
 	Primary                 []string
+	PrimaryGuard            uint32
 	Deferrable              bool
 	// Holders has the table itself, and then the partitions that hold its rows.
 	Holders []holderRow
@@ -72,25 +73,30 @@ type columnRow struct {
 }
 
 type holderRow struct {
-	OID          uint32
-	Schema, Name string
-	Logged       bool
-	Storage      string // changes with its file, and when it is attached
-	Identity     string
-	IdentityKey  []string
-	Defaulted    []string // columns that were added with a default, which older rows have without having been written
+	OID           uint32
+	Schema, Name  string
+	Logged        bool
+	Storage       string // changes with its file, and when it is attached
+	Identity      string
+	IdentityKey   []string
+	IdentityGuard uint32
+	Rewritten     bool     // since it was made
+	Attachers     []uint32 // the transactions that attached it and its parents
+	Defaulted     []string // columns that were added with a default, which older rows have without having been written
 }
 
 type typeRow struct {
 	OID, Base, Element uint32
 	Name, Kind         string
 	Modifier           int32
-	Labels             map[uint32]string
+	Labels             map[uint32]Label
 }
 
 const tablesQuery = `WITH keys AS NOT MATERIALIZED (
 	SELECT indrelid, indisprimary, indisreplident, indimmediate, ARRAY(SELECT attname FROM unnest(indkey::int2[]) WITH ORDINALITY k(attnum, place)
-		JOIN pg_attribute a USING (attnum) WHERE attrelid = indrelid AND place <= indnkeyatts ORDER BY place) AS names FROM pg_index WHERE indisvalid)
+		JOIN pg_attribute a USING (attnum) WHERE attrelid = indrelid AND place <= indnkeyatts ORDER BY place) AS names,
+		coalesce((SELECT min(oid) FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid)::int8 AS guard
+	FROM pg_index WHERE indisvalid)
 SELECT json_build_object('OID', c.oid::int8, 'Schema', n.nspname, 'Name', c.relname, 'Partitioned', c.relkind = 'p', 'Published', t.attnames, 'Filter', t.rowfilter,
 	'Listed', EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (line) AND prattrs IS NOT NULL),
 	'Entries', concat_ws(' ', p.oid, p.xmin, ARRAY(SELECT oid FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (line) ORDER BY 1),
@@ -105,11 +111,14 @@ SELECT json_build_object('OID', c.oid::int8, 'Schema', n.nspname, 'Name', c.reln
 				AND (l.collname IN ('C', 'POSIX') OR l.collname = 'default' AND d.datlocprovider = 'c' AND d.datcollate IN ('C', 'POSIX')))) ORDER BY attnum)
 		FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped),
 	'Primary', (SELECT names FROM keys WHERE indrelid = c.oid AND indisprimary),
+	'PrimaryGuard', (SELECT guard FROM keys WHERE indrelid = c.oid AND indisprimary),
 	'Deferrable', (SELECT NOT indimmediate FROM keys WHERE indrelid = c.oid AND indisprimary),
 	'Holders', (SELECT json_agg(json_build_object('OID', h.oid::int8, 'Schema', (SELECT nspname FROM pg_namespace WHERE oid = h.relnamespace), 'Name', h.relname,
 			'Logged', h.relpersistence = 'p' AND h.relkind <> 'f', 'Identity', h.relreplident,
 			'Storage', concat_ws(' ', h.reltablespace, h.relfilenode, ARRAY(SELECT xmin::text FROM pg_inherits WHERE inhrelid IN (SELECT pg_partition_ancestors(h.oid)) ORDER BY inhrelid)),
 			'IdentityKey', (SELECT names FROM keys WHERE indrelid = h.oid AND (h.relreplident = 'd' AND indisprimary OR h.relreplident = 'i' AND indisreplident)),
+			'IdentityGuard', (SELECT guard FROM keys WHERE indrelid = h.oid AND indisreplident), 'Rewritten', h.relfilenode <> h.oid,
+			'Attachers', ARRAY(SELECT xmin::text::int8 FROM pg_inherits WHERE inhrelid IN (SELECT pg_partition_ancestors(h.oid))),
 			'Defaulted', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = h.oid AND atthasmissing)) ORDER BY h.oid <> c.oid, h.oid)
 		FROM pg_class h WHERE h.oid = ANY (c.oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid) WHERE isleaf))))
 FROM pg_publication p JOIN pg_publication_tables t USING (pubname) JOIN pg_namespace n ON n.nspname = t.schemaname
@@ -118,7 +127,8 @@ FROM pg_publication p JOIN pg_publication_tables t USING (pubname) JOIN pg_names
 WHERE pubname = $1 ORDER BY c.relname COLLATE "C", n.nspname`
 
 const typesQuery = `SELECT json_build_object('OID', oid::int8, 'Name', typname, 'Kind', typtype, 'Base', typbasetype::int8, 'Modifier', typtypmod,
-	'Element', CASE WHEN typcategory = 'A' THEN typelem::int8 END, 'Labels', (SELECT json_object_agg(e.oid, enumlabel) FROM pg_enum e WHERE enumtypid = t.oid)) FROM pg_type t`
+	'Element', CASE WHEN typcategory = 'A' THEN typelem::int8 WHEN typtype IN ('r', 'm') THEN (SELECT rngsubtype::int8 FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) END,
+	'Labels', (SELECT json_object_agg(e.oid, json_build_object('Text', enumlabel, 'Writer', e.xmin::text::int8)) FROM pg_enum e WHERE enumtypid = t.oid)) FROM pg_type t`
 
 // Describe reads a publication's tables as they are between two changes of the catalog. Its error names every table that cannot be followed.
 func (c *Conn) Describe(ctx context.Context, name string) (*Publication, error) {

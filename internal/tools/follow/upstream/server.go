@@ -66,6 +66,12 @@ func NeedsPerson(err error) bool {
 	return unfit || answered && !passing || unconnected && !pgdial.Unreachable(err) && !pgconn.Timeout(err)
 }
 
+// IsBadText reports whether the server has failed to send some text as UTF-8.
+func IsBadText(err error) bool {
+	const notInRepertoire, untranslatable = "22021", "22P05"
+	return pgdial.HasCode(err, notInRepertoire, untranslatable)
+}
+
 // Server says how to reach a database.
 type Server struct{ config *pgx.ConnConfig }
 
@@ -162,6 +168,12 @@ func (c *Conn) Mark(ctx context.Context) (at LSN, now time.Time, _ error) {
 	defer cancel()
 	err := c.conn.QueryRow(ctx, `SELECT pg_logical_emit_message(true, 'tidemark', ''::text)::text, clock_timestamp()`).Scan(&at, &now)
 	return at, now, err
+}
+
+// Started returns when the server was started.
+func (c *Conn) Started(ctx context.Context) (at time.Time, _ error) {
+	err := c.conn.QueryRow(ctx, `SELECT pg_postmaster_start_time()`).Scan(&at)
+	return at, err
 }
 
 // Origin identifies a database and the history of its log.

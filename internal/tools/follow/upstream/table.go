@@ -12,7 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/follow/changes"
 )
 
-const textOID, varcharOID = 25, 1043
+const textOID, oidOID, varcharOID = 25, 26, 1043
 
 // Table is a published table that can be followed.
 type Table struct {
@@ -27,6 +27,8 @@ type Table struct {
 	AlwaysLogged bool
 	// Writer is the transaction that last altered, truncated or rewrote it.
 	Writer uint32
+	// Arrivals says how each partition came.
+	Arrivals map[uint32]changes.Arrival
 
 	relation string
 	filter   string
@@ -39,8 +41,12 @@ type Table struct {
 type Shape struct {
 	// Published changes when the table is made again, or enters the publication in another way.
 	Published string
-	Key       []string
-	Columns   []ColumnShape
+	// OID is the table's, within which the numbers of columns count.
+	OID uint32
+	Key []string
+	// Guard is the constraint or index that keeps the key unique. Between two of them, rows may have shared a key.
+	Guard   uint32
+	Columns []ColumnShape
 	// LastColumn is the highest number that a column has had.
 	LastColumn int
 	// Storage has an entry for each relation that holds rows. That changes when it is truncated, rewritten or attached, of which the stream says little or nothing.
@@ -52,14 +58,20 @@ type ColumnShape struct {
 	Name   string
 	Number int
 	Type   string
-	Writer uint32            // the transaction that last altered it
-	Labels map[uint32]string `json:",omitempty"` // of an enum
+	Writer uint32           // the transaction that last altered it
+	Labels map[uint32]Label `json:",omitempty"` // of an enum
+}
+
+// Label is one of an enum's values.
+type Label struct {
+	Text   string
+	Writer uint32 // shows a renaming that was undone
 }
 
 // Equal reports whether nothing has changed.
 func (s Shape) Equal(o Shape) bool {
 	same := func(a, b ColumnShape) bool { return a.Continues(b) && b.Continues(a) && a.Writer == b.Writer }
-	return s.Published == o.Published && slices.Equal(s.Key, o.Key) && slices.EqualFunc(s.Columns, o.Columns, same) && maps.Equal(s.Storage, o.Storage)
+	return s.Published == o.Published && s.Guard == o.Guard && slices.Equal(s.Key, o.Key) && slices.EqualFunc(s.Columns, o.Columns, same) && maps.Equal(s.Storage, o.Storage)
 }
 
 // Continues reports whether this is an earlier column, and prints that one's values as before.
@@ -84,7 +96,7 @@ func (t *Table) Compile(history changes.History) *changes.Table {
 
 // newTable returns an error that completes a sentence about the table.
 func newTable(r relationRow, types map[uint32]typeRow, utf8 bool) (*Table, error) {
-	key, err := r.key()
+	key, guard, err := r.key()
 	if err != nil {
 		return nil, err
 	} else if r.Secured {
@@ -92,14 +104,15 @@ func newTable(r relationRow, types map[uint32]typeRow, utf8 bool) (*Table, error
 	}
 	t := &Table{
 		OID: r.OID, Definition: schema.Definition{Name: r.Name, PrimaryKey: key}, relation: quoteName(r.Schema, r.Name), filter: r.Filter,
-		Partitioned: r.Partitioned, AlwaysLogged: r.Named, Writer: r.Writer,
-		Shape:   Shape{Published: fmt.Sprint(r.OID, " ", r.Entries), Key: key, LastColumn: r.LastColumn, Storage: map[uint32]string{}},
+		Partitioned: r.Partitioned, AlwaysLogged: r.Named, Writer: r.Writer, Arrivals: map[uint32]changes.Arrival{},
+		Shape:   Shape{Published: fmt.Sprint(r.OID, " ", r.Entries), OID: r.OID, Key: key, Guard: guard, LastColumn: r.LastColumn, Storage: map[uint32]string{}},
 		holders: map[uint32]string{}, order: make([]string, len(key)), operand: make([]string, len(key)),
 	}
 	for _, h := range r.Holders {
 		t.Defaulted = append(t.Defaulted, h.Defaulted...)
 		if !r.Partitioned || h.OID != r.OID {
 			t.Shape.Storage[h.OID], t.holders[h.OID] = h.Storage, quoteName(h.Schema, h.Name)
+			t.Arrivals[h.OID] = changes.Arrival{Rewritten: h.Rewritten, Attachers: h.Attachers}
 		}
 	}
 	for _, c := range r.Columns {
@@ -123,26 +136,27 @@ func newTable(r relationRow, types map[uint32]typeRow, utf8 bool) (*Table, error
 	return t, nil
 }
 
-// key returns columns that identify a row at every moment, and that each update and delete sends.
-func (r *relationRow) key() ([]string, error) {
-	own, key := r.Holders[0], r.Primary
+// key returns columns that identify a row at every moment, and that each update and delete sends, with what keeps them unique.
+func (r *relationRow) key() (key []string, guard uint32, _ error) {
+	own := r.Holders[0]
+	key, guard = r.Primary, r.PrimaryGuard
 	if own.Identity == "i" && (key == nil || r.Deferrable || !containsAll(own.IdentityKey, key)) {
-		key = own.IdentityKey
+		key, guard = own.IdentityKey, own.IdentityGuard
 	} else if r.Deferrable {
-		return nil, errors.New("has a deferrable primary key, so two rows may share a key for a while: make it NOT DEFERRABLE, or set REPLICA IDENTITY USING INDEX")
+		return nil, 0, errors.New("has a deferrable primary key, so two rows may share a key for a while: make it NOT DEFERRABLE, or set REPLICA IDENTITY USING INDEX")
 	}
 	if len(key) == 0 {
-		return nil, errors.New("has no primary key: add one, set REPLICA IDENTITY USING INDEX, or leave the table out of the publication")
+		return nil, 0, errors.New("has no primary key: add one, set REPLICA IDENTITY USING INDEX, or leave the table out of the publication")
 	}
 	for _, h := range r.Holders {
 		switch name := quoteName(h.Schema, h.Name); {
 		case !h.Logged:
-			return nil, fmt.Errorf("has rows in %s, which is unlogged or foreign, so that its changes are not sent: set it LOGGED, or detach it", name)
+			return nil, 0, fmt.Errorf("has rows in %s, which is unlogged or foreign, so that its changes are not sent: set it LOGGED, or detach it", name)
 		case h.Identity != "f" && !containsAll(h.IdentityKey, key):
-			return nil, fmt.Errorf("has a replica identity without its key (%s): run ALTER TABLE %s REPLICA IDENTITY DEFAULT", strings.Join(key, ", "), name)
+			return nil, 0, fmt.Errorf("has a replica identity without its key (%s): run ALTER TABLE %s REPLICA IDENTITY DEFAULT", strings.Join(key, ", "), name)
 		}
 	}
-	return key, nil
+	return key, guard, nil
 }
 
 func containsAll(all, some []string) bool {
@@ -170,7 +184,7 @@ func (t *Table) addColumn(c columnRow, types map[uint32]typeRow, utf8 bool) erro
 	column := pgcopy.ColumnOf(c.Name, pgcopy.OID(own.OID), modifier, place >= 0)
 	shape := ColumnShape{Name: c.Name, Number: c.Number, Writer: c.Writer, Type: pgcopy.TypeName(column), Labels: inner.Labels}
 	isText := own.OID == textOID || own.OID == varcharOID
-	if column.Type == schema.String && !isText {
+	if column.Type == schema.String && !isText || own.OID == oidOID { // an integer becomes an oid without a rewrite, and loses its sign
 		shape.Type = fmt.Sprint(own.OID)
 	}
 	t.Definition.Columns, t.Shape.Columns = append(t.Definition.Columns, column), append(t.Shape.Columns, shape)
