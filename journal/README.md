@@ -65,7 +65,7 @@ Some entries keep words that the code and the manual no longer use.
 |---|---|---|
 | [virtual-file](virtual-file.md) | Serving an export as a file that stock tools can resume | |
 | [export-nodes](export-nodes.md) | Moving the partners' work off the storage nodes | |
-| [learners](learners.md) | Observers, which hold the ranges' rows on export nodes | |
+| [learners](learners.md) | Observers, which hold the ranges' rows on export nodes | Applying every command, by [observing-effects](observing-effects.md) |
 | [observing-effects](observing-effects.md) | Observers adopt what a voter has recorded, and read no old row | |
 | [second-observer](second-observer.md) | A second observer of each range, so that a lost zone costs the voters no scan | |
 | [serving-pieces](serving-pieces.md) | Rendering, caching and sending pieces | The parts about the worker |
@@ -117,7 +117,7 @@ Some entries keep words that the code and the manual no longer use.
 | [crowded-ranges](crowded-ranges.md) | Keeping a hot or stuck range from delaying others | |
 | [even-leaders](even-leaders.md) | Leaderships by what each machine can do, so that sparing one node overloads no other | |
 | [slow-machines](slow-machines.md) | Finding a slow machine, and taking its leaderships, majorities and calls | |
-| [dedicated-leaders](dedicated-leaders.md) | Why the meta leader of a large cluster, and the leader of a very hot range, lead nothing else | |
+| [dedicated-leaders](dedicated-leaders.md) | Why the meta leader of a large cluster, and the leader of a very hot range, lead nothing else | The meta group's weight, by [even-leaders](even-leaders.md) |
 | [slow-commits](slow-commits.md) | Keeping a slow cluster from making more work for itself | |
 | [several-rows](several-rows.md) | Scans and reads of several keys at one timestamp, and a minimum on an add | |
 | [forgetting-decisions](forgetting-decisions.md) | When an anchor drops a decision | All, by [verdicts](verdicts.md) |
