@@ -2,6 +2,7 @@ package pgcopy
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"math/big"
 	"slices"
@@ -45,7 +46,18 @@ func TestANumericIsReadExactlyOrRefusedAndWrittenBack(t *testing.T) {
 	})
 }
 
+// hasOtherForm reports whether a json value is not as Tidemark would store it.
+func hasOtherForm(table *schema.Table, v schema.Value) bool {
+	if v.Null {
+		return false
+	}
+	at, _ := table.Column("json")
+	row, err := table.ParseRow(nil, slices.Concat([]byte(`{"int64":0,"json":`), v.Text, []byte("}")))
+	return err != nil || !bytes.Equal(must.Get(table.NewScanner(table.AppendLine(nil, base.NDJSON, row)).Next())[at].Text, v.Text)
+}
+
 // Whatever is taken for a row makes a line that Tidemark reads as that row, and that comes back the same.
+// If its json value has another form, no export has that line, so the proof fails.
 func FuzzReadRow(f *testing.F) {
 	def := schema.Definition{Name: "t", PrimaryKey: []string{"int64"}}
 	for _, t := range []schema.Type{schema.Int64, schema.Decimal, schema.Float64, schema.Bool, schema.String, schema.Timestamp, schema.Date, schema.UUID, schema.JSON, schema.Bytes} {
@@ -53,6 +65,7 @@ func FuzzReadRow(f *testing.F) {
 	}
 	table := must.Get(schema.Compile(def))
 	columns := table.Definition().Columns
+	document, _ := table.Column("json")
 	encode := func(line []byte) ([]byte, error) {
 		return AppendRow(nil, columns, must.Get(table.NewScanner(line).Next()))
 	}
@@ -61,12 +74,8 @@ func FuzzReadRow(f *testing.F) {
 		if _, err := ReadRow(values, columns, data); err != nil {
 			return nil, err
 		}
-		if at, _ := table.Column("json"); !values[at].Null {
-			line := slices.Concat([]byte(`{"int64":0,"json":`), values[at].Text, []byte("}"))
-			row, err := table.ParseRow(nil, line)
-			if err != nil || !bytes.Equal(must.Get(table.NewScanner(table.AppendLine(nil, base.NDJSON, row)).Next())[at].Text, values[at].Text) {
-				return nil, errors.New("PostgreSQL refuses such a json value, or else the proof does")
-			}
+		if !values[document].Null && !json.Valid(values[document].Text) {
+			return nil, errors.New("PostgreSQL refuses such a json value")
 		}
 		return table.AppendValues(nil, values)
 	}
@@ -79,13 +88,30 @@ func FuzzReadRow(f *testing.F) {
 		}
 		f.Add(data)
 	}
+	for _, text := range []string{"[1, 2]", "[\n]", "[\r]", ` 1`, `"a" `, "null", `{"a":1,"a":2}`} {
+		values := slices.Repeat([]schema.Value{{Null: true}}, len(columns))
+		values[0], values[document] = schema.Value{}, schema.Value{Text: []byte(text)}
+		f.Add(must.Get(AppendRow(nil, columns, values)))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		row, err := decode(data)
 		if err != nil {
 			return
 		}
 		line := table.AppendLine(nil, base.NDJSON, row)
-		if parsed, err := table.ParseRow(nil, line); !bytes.Equal(parsed, row) {
+		if bytes.Count(line, []byte("\n")) != 1 {
+			t.Fatalf("%q is not one line", line)
+		}
+		values := make([]schema.Value, len(columns))
+		must.Get(ReadRow(values, columns, data))
+		parsed, err := table.ParseRow(nil, line)
+		if hasOtherForm(table, values[document]) {
+			if err == nil && bytes.Equal(table.AppendLine(nil, base.NDJSON, parsed), line) {
+				t.Fatalf("%s would pass for a line of an export", line)
+			}
+			return
+		}
+		if !bytes.Equal(parsed, row) {
 			t.Fatalf("%s is another row: %v", line, err)
 		}
 		if again, err := encode(line); err == nil && !bytes.Equal(must.Get(decode(again)), row) {

@@ -59,7 +59,9 @@ func TestPostgreSQLKeepsAnOlderReadersRowsWhenAllAreReplaced(t *testing.T) {
 	s := d.startAdding()
 	must.Equal(t, "what an older reader sees", d.sqlOn(older, count), monday)
 	d.sqlOn(older, "COMMIT")
-	s.ends(0)
+	for line := range strings.Lines(s.ends(0).stderr) {
+		must.Equal(t, "it speaks only of its wait: "+line, strings.Contains(line, "get their names once"), true)
+	}
 	must.Equal(t, "the rows", d.sql("TABLE accounts"), "5|a|")
 	must.Equal(t, "the key", d.sql("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'accounts'::regclass AND contype = 'p'"), "PRIMARY KEY (name, balance)")
 }

@@ -159,7 +159,7 @@ func TestACutDamagedOrMixedUpBackupReplacesNothing(t *testing.T) {
 		}{
 			{last, "bytes, not", cut}, {last, "is damaged", flip}, {last, "no such file", nil}, {last, last, from(b.parts()[0])},
 			{manifest, "is damaged", cut}, {manifest, "its own SHA-256", swap(`"note"`, `"nota"`)}, {manifest, "lacks backup.json", nil},
-			{manifest, "needs a later release", swap(`"format": 1`, `"format": 99`)}, {manifest, "from another backup", from(other.Location + "/backup.json")},
+			{manifest, "needs a later release", swap(`"format": 1`, `"format": 4`)}, {manifest, "from another backup", from(other.Location + "/backup.json")},
 			{manifest, "its own SHA-256", dropTable},
 			{keys, "is damaged", cut}, {keys, "no such file", nil}, {keys, "from another backup", from(other.Location + "/keys.json")},
 		} {
