@@ -23,7 +23,7 @@ A Delta table has such a step, and a throwaway shim had shown that stock readers
 | | **Table properties too, with a hash of the files and columns** | Kept. So a comment, a property, a checkpoint or a `VACUUM` of the partner's is no alteration, and a changed row is. |
 | Whether a file is intact | Reading it each night | `verify` does. A run compares sizes and ETags from one listing, and reads a file only if its ETag is new, as after a copy of the bucket. |
 | Old commits | Deleting them | Not built. A paused run could then create a version again. Readers list from the last checkpoint, so `deltalake` read a tiny table in 184 to 190 ms after 1,100 nights, and in 176 to 179 ms after ten. The log had 6 MB. |
-| Bounds in the log | Every column's | Only an integer at the start of the key has them. The protocol cuts strings and rounds times, and a reader that took a bound otherwise would skip rows. |
+| Bounds in the log | Every column's | Only an integer at the start of the key has them. The protocol cuts strings and rounds times, and a reader that took a bound otherwise would skip rows. The table [must say so](bugs/delta-filters.md). |
 
 All tables' files are stored before any is committed, so tables differ in their instants only between a few requests, or after a kill just then.
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/quarrytide/tidemark/internal/format/deltalog"
@@ -65,12 +66,19 @@ func (f file) add(millis int64) deltalog.Add {
 	}
 }
 
-// statsOf lets readers skip a file by the key's first column, if that is an integer. Readers round or cut the bounds of other types, each in its own way.
-// They still find every column's bounds in the file's footer.
+// plainName is one that all readers take alike in a list of columns.
+var plainName = regexp.MustCompile(`^\w+$`)
+
+// boundedColumn returns the key's first column, if that is an integer. Readers round or cut the bounds of other types, each in its own way.
+func boundedColumn(def schema.Definition) (name string, has bool) {
+	name = def.PrimaryKey[0]
+	return name, plainName.MatchString(name) && slices.ContainsFunc(def.Columns, func(c schema.Column) bool { return c.Name == name && c.Type == schema.Int64 })
+}
+
+// statsOf lets readers skip a file by its bounded column. They still find every column's bounds in the file's footer.
 func statsOf(table *schema.Table, rows int64, firstLine, lastLine []byte) (string, error) {
-	stats, def := map[string]any{"numRecords": rows}, table.Definition()
-	name := def.PrimaryKey[0]
-	if i, _ := table.Column(name); def.Columns[i].Type == schema.Int64 {
+	stats := map[string]any{"numRecords": rows}
+	if name, has := boundedColumn(table.Definition()); has {
 		stats["nullCount"] = map[string]int{name: 0}
 		for bound, line := range map[string][]byte{"minValues": firstLine, "maxValues": lastLine} {
 			var row map[string]json.RawMessage

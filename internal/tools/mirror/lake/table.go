@@ -30,6 +30,9 @@ const (
 	copyProperty = propertyPrefix + "copy"
 	// sealProperty has the hash of the columns and the files that a sync gave the table.
 	sealProperty = propertyPrefix + "seal"
+	// Delta's own two properties say which columns have bounds in the log: the named ones, or else the first so many.
+	// The package deltalake finds no row by a filter on a column that should have them and has none.
+	boundedProperty, boundedCountProperty = "delta.dataSkippingStatsColumns", "delta.dataSkippingNumIndexedCols"
 )
 
 // table is what the bucket has under a table's name.
@@ -60,7 +63,7 @@ func readTable(ctx context.Context, b *bucket.Bucket, name string) (*table, erro
 	if json.Unmarshal([]byte(properties[copyProperty]), &t.copy) != nil || len(t.copy.Tables) != 1 {
 		t.copy = mirror.Copy{}
 	} else if properties[sealProperty] != seal(properties[copyProperty], l.Metadata, l.Files) || l.Protocol.MinReaderVersion > 1 {
-		t.altered = errors.New("its log has other files or columns than the last sync gave it")
+		t.altered = errors.New("its log has other files, columns or properties than the last sync gave it")
 	}
 	objects, err := l.folder.List(ctx, filePrefix)
 	for _, o := range objects {
@@ -143,7 +146,7 @@ func (t *table) holds(instant client.Timestamp, want mirror.Table) bool {
 
 // seal covers all that decides which rows readers find. It leaves out what others may rewrite without changing those.
 func seal(copyText string, m deltalog.Metadata, files map[string]deltalog.Add) string {
-	text := fmt.Appendf(nil, "%q %q\n%s", copyText, m.PartitionColumns, deltalog.Shape(m.SchemaString))
+	text := fmt.Appendf(nil, "%q %q %q %q\n%s", copyText, m.PartitionColumns, m.Configuration[boundedProperty], m.Configuration[boundedCountProperty], deltalog.Shape(m.SchemaString))
 	for _, path := range slices.Sorted(maps.Keys(files)) {
 		text = fmt.Appendf(text, "%q %d %q\n", path, files[path].Size, files[path].Tags[fileTag])
 	}
@@ -183,6 +186,11 @@ func (t *table) actionsFor(c mirror.Copy, files []file, now time.Time) ([]deltal
 	m.Configuration = map[string]string{}
 	maps.Copy(m.Configuration, t.Metadata.Configuration)
 	maps.Copy(m.Configuration, instantOf(c))
+	m.Configuration[boundedCountProperty] = "0"
+	delete(m.Configuration, boundedProperty)
+	if name, has := boundedColumn(*c.Tables[0].Schema); has {
+		m.Configuration[boundedProperty] = "`" + name + "`"
+	}
 	m.Configuration[copyProperty], m.Configuration[sealProperty] = string(copyText), seal(string(copyText), m, wanted)
 	return actions, nil
 }
