@@ -46,7 +46,7 @@ The horizon goes by the earlier of the last instant and the machine's clock, so 
 **Fresh copies are made by the table, beside the rounds.** A new generation for all tables would be simpler, but at 5 TB it would stop the rounds for hours, and would copy still tables whenever a busy one needed it.
 A copy is of an entry's instant, which its export holds. A later entry adopts it, unless the table has been replaced meanwhile.
 
-**The writer has only public keys,** so all that it reads again is in the clear: names, definitions, sizes and the hashes of encrypted files. A part's first key is a row's data, and is encrypted by itself. So are the keys in an unfinished backup's plan.
+**The writer has only public keys,** so all that it reads again is in the clear: names, definitions, sizes and the hashes of encrypted files. A part's first key is a row's data, and is encrypted by itself. So are the keys in an unfinished backup's plan, and [the tables' checksums](bugs/backup-checksums-in-clear.md).
 
 **In a bucket, or with encryption, every file gets a name of its own.** Two runs write different bytes for the same rows, and a bucket has no locks, so one's receipt could otherwise have stood beside the other's file. The manifest is created on the condition that there is none, and unlisted parts go only after that.
 

@@ -56,7 +56,7 @@ func TestABackupSavesTheOtherTablesWhileARangeIsDown(t *testing.T) {
 				if serves(others[0], counterRow) == nil {
 					c.Fatalf("the counter's range is not down")
 				}
-				if err := earlier.take("", client.Shard{}); err == nil || backup.IsIn(earlier.Location+"/partial") {
+				if err := earlier.take("", client.Shard{}); err == nil || backup.IsIn(t.Context(), earlier.Location+"/partial") {
 					c.Fatalf("a finished backup was not left alone: %v", err)
 				}
 				finishWhole := func() {
@@ -73,11 +73,11 @@ func TestABackupSavesTheOtherTablesWhileARangeIsDown(t *testing.T) {
 					b.wantNothingHeld()
 				}
 				if test.alone {
-					if err := b.take(test.name, test.shards[0]); !backup.IsIn(b.Location + "/partial") {
+					if err := b.take(test.name, test.shards[0]); !backup.IsIn(t.Context(), b.Location+"/partial") {
 						c.Fatalf("no partial backup was begun: %v", err)
 					}
 					finishWhole()
-					if backup.IsIn(b.Location + "/partial") {
+					if backup.IsIn(t.Context(), b.Location+"/partial") {
 						return errors.New("the unfinished partial backup is left")
 					}
 					return nil

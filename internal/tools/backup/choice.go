@@ -58,6 +58,9 @@ func (r *restoring) openJournal(ctx context.Context) error {
 	}
 	j := journal{r.store, r.backup.Continuous.ID}
 	e, err := j.find(ctx, r.At, r.Notify)
+	if err == nil {
+		err = r.Identities.unsealChecksums(&e)
+	}
 	if err != nil {
 		return err
 	}

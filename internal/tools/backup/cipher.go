@@ -1,9 +1,11 @@
 package backup
 
 // A running backup has only public keys. So whatever it must read again to go on is in the clear, and holds no row, key or grant.
+// Nor does it hold a table's checksum, which would tell 32 bits of a row that is alone in its table, or in a round's changes.
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -93,6 +95,18 @@ func (r Recipients) seal(secret []byte) ([]byte, error) {
 	return sealed.Bytes(), err
 }
 
+func (r Recipients) sealChecksums(e *entry) (err error) {
+	if len(r) == 0 {
+		return nil
+	}
+	var sums []byte
+	for i := range e.Tables {
+		sums, e.Tables[i].Checksum = binary.BigEndian.AppendUint64(sums, e.Tables[i].Checksum), 0
+	}
+	e.SealedChecksums, err = r.seal(sums)
+	return err
+}
+
 // Identities are age private keys. With none, files are read as they are.
 type Identities []age.Identity
 
@@ -136,4 +150,18 @@ func (ids Identities) unseal(sealed []byte) ([]byte, error) {
 		return nil, err
 	}
 	return io.ReadAll(secret)
+}
+
+func (ids Identities) unsealChecksums(e *entry) error {
+	if e.SealedChecksums == nil {
+		return nil
+	}
+	sums, err := ids.unseal(e.SealedChecksums)
+	if err != nil || len(sums) != 8*len(e.Tables) {
+		return errors.Join(fmt.Errorf("the checksums of entry %d cannot be read", e.Number), err)
+	}
+	for i := range e.Tables {
+		e.Tables[i].Checksum = binary.BigEndian.Uint64(sums[8*i:])
+	}
+	return nil
 }

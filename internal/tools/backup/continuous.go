@@ -50,9 +50,10 @@ type writer struct {
 	Job
 	Pace
 	journal
-	name  string // of this run
-	last  entry
-	round uint64 // the latest that it has told the cluster of
+	name   string // of this run
+	origin string // the manifest's hash
+	last   entry
+	round  uint64 // the latest that it has told the cluster of
 
 	settings []byte // those of the last entry, if this run has stored them
 	copying  *copying
@@ -172,6 +173,30 @@ func (w *writer) checkOwner(ctx context.Context) error {
 	return nil
 }
 
+// checkLocation ends the run if someone has emptied the location, or put an earlier state or another backup there.
+// A later instant could not be restored, and its files could spoil that other backup.
+func (w *writer) checkLocation(ctx context.Context) error {
+	if err := w.checkUnchanged(ctx, manifestName, w.origin); err != nil {
+		return err
+	}
+	err := w.checkUnchanged(ctx, entryName(w.last.Number), w.last.sha256)
+	if isFatal(err) {
+		return cmp.Or(w.checkOwner(ctx), err) // a later writer may have pruned it
+	}
+	return err
+}
+
+func (w *writer) checkUnchanged(ctx context.Context, name, sum string) error {
+	text, err := readAll(ctx, w.store, name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if e, err := unwrap(text, name, new(struct{})); err != nil || e.SHA256 != sum {
+		return fatalError{fmt.Errorf("%s no longer has this backup's %s, so the backup stops: put that back, or begin another", w.URL(""), name)}
+	}
+	return nil
+}
+
 // takeOver makes this run the writer, and clears away what the last one left unfinished.
 func (w *writer) takeOver(ctx context.Context) (err error) {
 	if err := w.settleOrigin(ctx); err != nil {
@@ -246,7 +271,7 @@ func (w *writer) settleOrigin(ctx context.Context) error {
 	case m.Continuous.Cluster != cluster: // or, after a disaster, an empty cluster would take the place of the only backup
 		return fmt.Errorf("%s has the backup of another cluster, which is left alone: choose another location", w.URL(""))
 	}
-	w.id = m.Continuous.ID
+	w.id, w.origin = m.Continuous.ID, m.sha256
 	if err := w.EncryptTo.checkSame(m.Recipients, w.URL("")); err != nil {
 		return err
 	}

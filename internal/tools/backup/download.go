@@ -47,6 +47,9 @@ func (d download) part(ctx context.Context, stem string, number int) (receipt, e
 		return r, fmt.Errorf("table %q: %w", d.table.Definition.Name, err)
 	}
 	r.File = file
+	if len(d.EncryptTo) > 0 && d.table.parts == 1 { // a small table's checksum tells of its rows, and joining needs only the difference
+		r.End.Checksum, r.ExportEnd.Checksum = r.End.Checksum-r.ExportEnd.Checksum, 0
+	}
 	if d.export.Since != "" { // a restore reads all changes before it divides the keys
 		r.FirstKey = nil
 	} else if len(d.EncryptTo) > 0 {

@@ -31,9 +31,14 @@ type entry struct {
 	Snapshot   string           `json:"snapshot,omitempty"`
 	SnapshotTS client.Timestamp `json:"snapshot_ts,string,omitempty"`
 	moment
+	// Reached is the latest time of any earlier entry. It is after this one's if the clocks have stepped back.
+	Reached time.Time `json:"reached,omitzero"`
+
 	Settings       settingsFile `json:"settings,omitzero"`
 	Tables         []link       `json:"tables,omitempty"`
 	MissingSources []string     `json:"missing_sources,omitempty"` // as in [Manifest]
+	// SealedChecksums has those of the tables, if the backup is encrypted. Their own are then zero.
+	SealedChecksums []byte `json:"sealed_checksums,omitempty"`
 
 	// Copying is the entry at whose instant some tables are being copied beside the rounds, or zero.
 	Copying uint64 `json:"copying,omitempty"`
@@ -112,7 +117,8 @@ func (e *entry) needs() uint64 {
 
 // successor returns the next entry, but for its instant.
 func (e *entry) successor(writer string) entry {
-	return entry{Backup: e.Backup, Number: e.Number + 1, Previous: e.sha256, Writer: writer, Copying: e.Copying, retention: e.retention}
+	reached := slices.MaxFunc([]time.Time{e.Reached, e.Time}, time.Time.Compare)
+	return entry{Backup: e.Backup, Number: e.Number + 1, Previous: e.sha256, Writer: writer, Reached: reached, Copying: e.Copying, retention: e.retention}
 }
 
 // takeover returns the entry with which a run begins.

@@ -44,8 +44,8 @@ func seems(ctx context.Context, s store, name string) bool {
 	return has
 }
 
-// IsIn reports whether a folder has a backup, whole or not.
-func IsIn(dir string) bool {
-	ctx, d := context.Background(), diskAt(dir)
-	return seems(ctx, d, manifestName) || seems(ctx, d, workFolder) || seems(ctx, d, latestName)
+// IsIn reports whether a location has a backup, whole or not.
+func IsIn(ctx context.Context, location string) bool {
+	s, err := openStore(ctx, location)
+	return err == nil && (seems(ctx, s, manifestName) || seems(ctx, s, workFolder) || seems(ctx, s, latestName))
 }

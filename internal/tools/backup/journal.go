@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,6 +125,7 @@ func (j journal) find(ctx context.Context, at time.Time, notify func(string)) (e
 	}
 	var later *entry     // the next instant
 	var unreadable error // between that and here
+	var refusal error    // by the last instant that is early enough
 	for oldest, failures := uint64(1), 0; last >= oldest && failures < entriesAtOnce; {
 		first := max(oldest, last-min(last, entriesAtOnce-1))
 		batch, err := j.readEach(ctx, first, last)
@@ -143,10 +145,19 @@ func (j journal) find(ctx context.Context, at time.Time, notify func(string)) (e
 				return entry{}, fmt.Errorf("%w; the instant before it is --at %s", unreadable, FormatTime(a.Time))
 			case at.IsZero():
 				return a.entry, nil
-			case later == nil:
-				return a.entry, a.checkCovers(at, nil)
 			default:
-				return a.entry, a.checkCovers(at, &later.Time)
+				var next *time.Time
+				if later != nil {
+					next = &later.Time
+				}
+				err := a.checkCovers(at, next)
+				if err == nil {
+					return a.entry, nil
+				}
+				later, refusal = nil, cmp.Or(refusal, err)
+				if !a.Reached.After(a.Time) { // otherwise an instant from before the clocks stepped back may cover it
+					return entry{}, refusal
+				}
 			}
 		}
 		last = first - 1
@@ -154,6 +165,8 @@ func (j journal) find(ctx context.Context, at time.Time, notify func(string)) (e
 	switch {
 	case unreadable != nil:
 		return entry{}, unreadable
+	case refusal != nil:
+		return entry{}, refusal
 	case later != nil:
 		return entry{}, later.checkCovers(at, nil)
 	}

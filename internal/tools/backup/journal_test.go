@@ -71,6 +71,13 @@ func TestASearchGoesBackThroughManyEntries(t *testing.T) {
 	journalOf(t, seconds...).wantFound(t, map[int]string{99: "before the backup's first", 105: "at 100", 145: "at 140", 155: "at 150", 165: "at 160"})
 }
 
+func TestAClockThatStepsBackHidesNoEarlierInstant(t *testing.T) {
+	journalOf(t, 0, 100, 110, 120, 150, 5, 0, 15, 180, 190).wantFound(t, map[int]string{
+		0: "at 190", 4: "before the backup's first", 6: "at 5", 99: "in a gap", 100: "at 100", 115: "at 110", 140: "in a gap", 160: "at 150", 161: "in a gap", 185: "at 180",
+	})
+	journalOf(t, 0, 100, 110, 120, 130, 95).wantFound(t, map[int]string{0: "at 95", 100: "at 95", 125: "at 120", 140: "at 130", 141: "after the backup's last"})
+}
+
 func TestAClockThatLeapsAheadPrunesNothing(t *testing.T) {
 	j := journalOf(t, 0, 100, 110, 120, 130, 9000)
 	head := must.Get(j.head(t.Context()))

@@ -55,6 +55,9 @@ func newPlan(backup client.Backup, to Recipients) (p plan, err error) {
 		p.SealedKeys, err = to.seal(text)
 	}
 	p.Settings.Keys, p.Settings.SigningKey = nil, nil
+	for i := range p.Tables {
+		p.Tables[i].Checksum = ""
+	}
 	return p, err
 }
 

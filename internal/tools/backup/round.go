@@ -24,6 +24,9 @@ const partTries = 3
 func (w *writer) takeRound(ctx context.Context) error {
 	began := time.Now()
 	instant, err := w.Client.BeginRound(ctx, w.id, client.RoundRequest{Round: w.round, LeaseSeconds: w.LeaseSeconds})
+	if err == nil {
+		err = w.checkLocation(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -35,6 +38,12 @@ func (w *writer) takeRound(ctx context.Context) error {
 	}
 	folder := fmt.Sprintf("%s%s-%d/", filesOf(e.Number), w.name, e.Round)
 	settings, err := w.storeInstant(ctx, &e, instant, folder)
+	if err == nil {
+		err = w.EncryptTo.sealChecksums(&e)
+	}
+	if err == nil { // again, since whole copies may have taken hours
+		err = w.checkLocation(ctx)
+	}
 	if err != nil {
 		_ = w.Remove(ctx, folder) // otherwise pruning does
 		return err

@@ -156,6 +156,14 @@ func readIdentities(cmd *cobra.Command) (backup.Identities, error) {
 	return identities, nil
 }
 
+// runOnAnyBackup is for the target of a sync, whose verdict must not pass for that of a backup in the same place.
+func (v *verifyCommand) runOnAnyBackup(cmd *cobra.Command, location string) error {
+	if !backup.IsIn(cmd.Context(), location) {
+		return nil
+	}
+	return v.runOnBackup(cmd, location)
+}
+
 func (v *verifyCommand) runOnBackup(cmd *cobra.Command, location string) error {
 	for _, flag := range []string{"export", "sha256", "checksum", "bytes", "shard", "public-key"} {
 		if cmd.Flags().Changed(flag) {

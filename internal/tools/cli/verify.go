@@ -106,13 +106,13 @@ func (v *verifyCommand) run(cmd *cobra.Command, args []string) error {
 	if b, err := findLake(cmd, args[0]); err != nil {
 		return err
 	} else if b != nil {
-		return v.runOnLake(cmd, b)
+		return errors.Join(v.runOnLake(cmd, b), v.runOnAnyBackup(cmd, args[0]))
 	}
 	if bucket.IsURL(args[0]) || cmd.Flags().Changed("identity") {
 		return v.runOnBackup(cmd, args[0])
 	}
 	if dir, synced := folder.Find(args[0]); synced {
-		return v.runOnSynced(cmd, args[0], dir)
+		return errors.Join(v.runOnSynced(cmd, args[0], dir), v.runOnAnyBackup(cmd, args[0]))
 	}
 	if info, err := os.Stat(args[0]); cmd.Flags().Changed("public-key") || err == nil && info.IsDir() {
 		return v.runOnFolder(cmd, args[0])

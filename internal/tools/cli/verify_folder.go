@@ -40,7 +40,7 @@ func (v *verifyCommand) runOnFolder(cmd *cobra.Command, dir string) error {
 	} else if !info.IsDir() {
 		return usageErrorf("--public-key checks a folder of Parquet parts, with its %s, but %s is a file", client.ManifestName, dir)
 	}
-	if !cmd.Flags().Changed("public-key") && backup.IsIn(dir) {
+	if !cmd.Flags().Changed("public-key") && backup.IsIn(cmd.Context(), dir) {
 		return v.runOnBackup(cmd, dir)
 	}
 	key, err := readPublicKey(v.publicKey)
