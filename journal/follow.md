@@ -79,4 +79,5 @@ All 456 exports, at 21 positions, equalled a replay of `test_decoding`'s output 
 ## What it costs
 
 A fresh copy goes to the present, so the scheduled times that a follower had yet to reach get no snapshot. Dropping one old partition copies the whole table, since its rows can no longer be listed.
+A follower that starts again goes back to the last whole position. So one that was behind, on starved cores, with a fault every 5 s and a table copied afresh now and then, was not whole once in two minutes, and caught up when the faults ended.
 A snapshot waits for PostgreSQL's open transactions that have written. Only PostgreSQL 15 has been run.

@@ -174,6 +174,18 @@ func TestTextThatIsNotUnicodeStopsItUntilItIsMended(t *testing.T) {
 	s.mustHave("memos", []string{`{"id":1,"memo":"€"}`})
 }
 
+func TestAURLInTheWrongPlaceShowsNoPassword(t *testing.T) {
+	s := newStage(t, 1, accounts)
+	for _, url := range []string{s.url(), s.pg.URL("follower", "postgres") + "&password=" + password} {
+		for _, args := range [][]string{{"sources", url}, {"sources", "release", url}, {"sources", "release", source, url}, {"follow", s.url(), "--publication", url}} {
+			p := s.start(args...)
+			p.await("the command's end", p.hasEnded)
+			p.hasSaid("tidemark:")
+			p.hasNotSaid(password)
+		}
+	}
+}
+
 const people = `CREATE TABLE people (id int PRIMARY KEY, bank int, memo text, secret text, score float8);
 	INSERT INTO people VALUES (1, 7, 'open', 'hidden', 1), (2, 8, 'other', 'hidden', 2); CREATE PUBLICATION bank FOR TABLE people`
 

@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"regexp"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -117,6 +118,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	return code
 }
 
+// postgresPassword finds one in an error that repeats a URL which was given in the wrong place.
+var postgresPassword = regexp.MustCompile(`(postgres(?:ql)?://[^\s:/@]*:)\S*(@)|(\bpassword=)[^\s&"]+`)
+
 // explain prints a command's error, and returns its exit code.
 func explain(ctx context.Context, cmd *cobra.Command, err error, started bool) int {
 	stderr := cmd.ErrOrStderr()
@@ -124,7 +128,7 @@ func explain(ctx context.Context, cmd *cobra.Command, err error, started bool) i
 		fmt.Fprintln(stderr, "tidemark: interrupted")
 		return exitFailure
 	}
-	fmt.Fprintln(stderr, "tidemark:", err)
+	fmt.Fprintln(stderr, "tidemark:", postgresPassword.ReplaceAllString(err.Error(), "${1}${3}***${2}"))
 	if _, usage := errors.AsType[usageError](err); usage || !started {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
 		return exitUsage
