@@ -63,7 +63,8 @@ A first copy of a million rows took 1.1 to 1.9 s, and `sources verify` 0.7 to 1.
 Its reader alone keeps that pace, and the guest was mostly idle. What waits is a range, which applies its rows on one core: a profile of one node during the insert has 3.3 s of 4 in that loop, of which 1.4 s look up the rows that are to be replaced.
 Consecutive keys lie in one or two ranges, so more lanes cannot help. Splitting ahead of the writes would help only while ranges are smaller than a batch, and ranges with rows never merge. The way on is a cheaper apply for a run of new keys.
 
-At 20,000 rows a second, with PostgreSQL, its writers, the follower and three nodes all on four cores of a busy machine and their folders in memory, a point read showed a commit after 40 and 65 ms at the median, **507 and 246 ms at the 99th percentile,** and 948 and 346 ms at worst, in two runs of a minute.
+At 20,000 rows a second on that guest, in runs of a minute, a point read showed a commit after **125, 95 and 81 ms at the 99th percentile,** where the target is a second. The medians were 26 to 28 ms, and the worst 179. The first build had 138, 108 and 80 ms.
+With PostgreSQL, its writers, the follower and three nodes all on four cores of a busy machine and their folders in memory, two runs had 507 and 246 ms, and 948 and 346 at worst.
 
 `TestEveryExportEqualsTheSourceThroughKills -rows 1000000 -rounds 1` was run once, on the first build. It kills the follower during its copy, and then, each during a transaction of a million rows, kills it, hangs it beside a second, and kills a node, PostgreSQL, and both with all nodes.
 All 456 exports, at 21 positions, equalled a replay of `test_decoding`'s output that shares no code with the follower.
