@@ -120,11 +120,12 @@ func TestPullTakesTheCopyThatItReplacesForItsBase(t *testing.T) {
 	}
 	whole := f.wireBytesOf(t, "-o", file)
 	f.change(t)
-	if got := f.wireBytesOf(t, "-o", file, "--limit-rate", "6MB"); got > whole/4 {
+	// The choice goes by time, so the link must be slower than crowded cores. A whole copy would take it half a minute.
+	if got := f.wireBytesOf(t, "-o", file, "--limit-rate", "10kB"); got > whole/4 {
 		t.Errorf("over a slow link it took %d bytes, where a whole copy takes %d", got, whole)
 	}
 	wantFile(t, file, f.content())
-	if got := f.wireBytesOf(t, "-o", file, "--limit-rate", "6MB", "--no-base"); got < whole/2 {
+	if got := f.wireBytesOf(t, "-o", file, "--limit-rate", "100kB", "--no-base"); got < whole/2 {
 		t.Errorf("with --no-base it took %d bytes, where a whole copy takes %d", got, whole)
 	}
 }
