@@ -26,6 +26,7 @@ func TestOpenedPiecesAreKeptBrieflyAndGiveTheirBuffersBack(t *testing.T) {
 		o.put(openID{start: "a"}, a, true)
 
 		time.Sleep(2 * piece.Tenure)
+		synctest.Wait()
 		must.Equal(t, "those that nobody came back for", len(o.pieces), 0)
 		for range 3 {
 			must.Equal(t, "a buffer is free", o.slots.TryGet() != nil, true)

@@ -51,7 +51,8 @@ func (d *Draft) Set(key, value []byte) error {
 		}
 		d.hasher.Reset()
 		d.paths = append(d.paths, path)
-		d.writer = d.store.newTableWriter(unsynced{file, bufio.NewWriterSize(io.MultiWriter(file, &d.hasher), draftStep)})
+		// The hasher comes first, since a [vfs.File] may change the bytes that it is given.
+		d.writer = d.store.newTableWriter(unsynced{file, bufio.NewWriterSize(io.MultiWriter(&d.hasher, file), draftStep)})
 	}
 	if err := d.writer.Set(key, value); err != nil || d.writer.Raw().EstimatedSize() <= importFileBytes {
 		return err
