@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
@@ -58,11 +59,13 @@ func TestACallAtOnceWaitsForNoHolderOfTheCombiner(t *testing.T) {
 
 func TestSendersThatWriteForThemselvesNeverWaitForAFullSocket(t *testing.T) {
 	const senders, each = 4, 5000 // 20 MB, which is far more than the kernels hold
-	a := start(t)
-	b, r := startBehindRelay(t)
+	a, b := start(t), start(t)
 	var next [senders]uint32
 	var inOrder atomic.Int64
+	// The socket fills because its reader is held up. If the path stalled instead, b would hang up after a second of silence.
+	stalled, resume := context.WithCancel(t.Context())
 	b.Handle(methodNote, func(body []byte, _ func([]byte, error)) {
+		<-stalled.Done()
 		if sender := body[0]; binary.BigEndian.Uint32(body[1:]) == next[sender] {
 			next[sender]++
 			inOrder.Add(1)
@@ -70,7 +73,6 @@ func TestSendersThatWriteForThemselvesNeverWaitForAFullSocket(t *testing.T) {
 	})
 	a.SetPace(methodNote, AtOnce)
 	a.mustEcho(t, b.addr, "")
-	r.inward.stalled.Store(true)
 	var all sync.WaitGroup
 	for sender := range byte(senders) {
 		all.Go(func() {
@@ -83,7 +85,7 @@ func TestSendersThatWriteForThemselvesNeverWaitForAFullSocket(t *testing.T) {
 		})
 	}
 	all.Wait()
-	r.inward.stalled.Store(false)
+	resume()
 	eventually(t, "all has arrived, once and in order", func() bool { return inOrder.Load() == senders*each })
 }
 
