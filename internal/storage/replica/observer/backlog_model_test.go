@@ -157,7 +157,7 @@ func play(steps []string) error {
 func TestAnObserverTakesEachEntryOnceWhateverEffectsItIsOffered(t *testing.T) {
 	steps := make([]string, 4)
 	if os.Getenv("TIDEMARK_LONG_TESTS") != "" {
-		steps = make([]string, 5)
+		steps = make([]string, 6)
 	}
 	var from func(i int)
 	from = func(i int) {
