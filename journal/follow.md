@@ -66,8 +66,8 @@ Consecutive keys lie in one or two ranges, so more lanes cannot help. Splitting 
 At 20,000 rows a second on that guest, in runs of a minute, a point read showed a commit after **125, 95 and 81 ms at the 99th percentile,** where the target is a second. The medians were 26 to 28 ms, and the worst 179. The first build had 138, 108 and 80 ms.
 With PostgreSQL, its writers, the follower and three nodes all on four cores of a busy machine and their folders in memory, two runs had 507 and 246 ms, and 948 and 346 at worst.
 
-`TestEveryExportEqualsTheSourceThroughKills -rows 1000000 -rounds 1` was run once, on the first build. It kills the follower during its copy, and then, each during a transaction of a million rows, kills it, hangs it beside a second, and kills a node, PostgreSQL, and both with all nodes.
-All 456 exports, at 21 positions, equalled a replay of `test_decoding`'s output that shares no code with the follower.
+`TestEveryExportEqualsTheSourceThroughKills -rows 1000000 -rounds 1` was run on the first build, and again on the last. It kills the follower during its copy, and then, each during a transaction of a million rows, kills it, hangs it beside a second, and kills a node, PostgreSQL, and both with all nodes.
+All 456 exports at 21 positions, and then all 486 at 28, equalled a replay of `test_decoding`'s output that shares no code with the follower.
 
 ## What it cannot see
 
