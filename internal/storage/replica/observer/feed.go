@@ -3,8 +3,10 @@
 package observer
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -258,7 +260,7 @@ func (f *Feed) chooseSource(o *tracked, now time.Duration) {
 func (f *Feed) fetchWhatIsDue() {
 	now := f.host.Now()
 	bySource := map[base.NodeID][]*tracked{}
-	for _, o := range f.observers { // in no order, so that each gets its turn when an answer has no room for all
+	for _, o := range f.observers {
 		switch {
 		case o.busy:
 		case o.source != 0 && f.queued >= mostQueuedBytes && len(o.waiters) == 0:
@@ -280,7 +282,27 @@ func (f *Feed) fetchWhatIsDue() {
 	}
 }
 
+// byClaim orders a fetch's questions, which the source answers in order until its answer is full. Scans come first, and then the
+// observers that were current last. So one that has caught up stays within the effects that voters keep, where following is cheap,
+// and the rest catch up a few at a time. See journal/bugs/export-node-never-catches-up.md.
+func byClaim(a, b *tracked) int {
+	return cmp.Or(
+		cmp.Compare(a.awaitedSince(), b.awaitedSince()),
+		cmp.Compare(b.currentAt, a.currentAt),
+		cmp.Compare(a.Descriptor().ID, b.Descriptor().ID),
+	)
+}
+
+// awaitedSince returns when the first scan that is waiting for the observer began to, or the end of time.
+func (o *tracked) awaitedSince() time.Duration {
+	if len(o.waiters) == 0 {
+		return math.MaxInt64
+	}
+	return o.waiters[0].since
+}
+
 func (f *Feed) startFetch(node base.NodeID, s *source, observers []*tracked) {
+	slices.SortFunc(observers, byClaim)
 	s.fetching = true
 	began := f.host.Now()
 	awaited := make([]bool, len(observers))
