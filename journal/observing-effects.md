@@ -96,6 +96,7 @@ So no rule by the number or size of the nodes is needed. What a second observer 
 
 - **A node that returns still applies much of what it missed.** It goes back to its last flush, and the voters have dropped their oldest stretches by then. With nodes of 512 MiB and 30 s away, it adopted under a fifth of those entries.
   By arithmetic, 64 MiB last about 45 s in the settlement night on machines. Sending only patches would make that three times as long, but the buffer and the standing copies would have to do without rows.
+  On machines, such a node [did not catch up](bugs/export-node-never-catches-up.md) until its questions were ordered.
 - **Followers apply commands.** One that held a second of entries would be that much slower to take over, and hints already spare it the old rows. Applying is a fifth of a storage node's CPU here, leaders included.
 
 ## The tests
