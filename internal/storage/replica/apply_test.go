@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,7 +78,6 @@ func TestAnyNumberOfReplicasCanWaitToApply(t *testing.T) {
 	}
 }
 
-// A sleep in each answer stands for a read of the disk.
 func TestEveryRangeThatANodeLeadsCanWaitForItsDiskAtOnce(t *testing.T) {
 	withRig(t, 1, 1, func(t *testing.T, r *rig) {
 		const ranges, read = 3 * mostFollowerWorkers, tick / 100
@@ -90,17 +88,21 @@ func TestEveryRangeThatANodeLeadsCanWaitForItsDiskAtOnce(t *testing.T) {
 			r.host(1).Bootstrap(d, statemachine.Encode(nil, &d))
 			leaders = append(leaders, r.leader(d.Span.Start, 1))
 		}
-		var reading atomic.Int32
-		readAll := func() int32 {
-			reading.Store(0)
+		readAll := func() time.Duration {
+			began := time.Now()
+			var answers []<-chan error
 			for _, leader := range leaders {
-				leader.Propose([]byte("keep a"), false, func([]byte, error) { reading.Add(1); time.Sleep(read) })
+				answer := make(chan error, 1)
+				leader.Propose([]byte("wait "+read.String()), false, func(_ []byte, err error) { answer <- err })
+				answers = append(answers, answer)
 			}
-			time.Sleep(read / 2)
-			defer time.Sleep(ranges * read)
-			return reading.Load()
+			for _, answer := range answers {
+				r.check(<-answer)
+			}
+			return time.Since(began)
 		}
 		readAll() // from which the node learns that its workers wait
-		must.Equal(t, "the ranges that are at work at once", readAll(), ranges)
+		time.Sleep(read)
+		must.Equal(t, "the time that a read in every range takes", readAll(), read)
 	})
 }

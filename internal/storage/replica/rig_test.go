@@ -37,10 +37,11 @@ const (
 	lastTable   = 1 << 31 // the keys that are letters belong to earlier ones
 )
 
-// notebook is a machine with seven commands. "KEY TEXT" adds to a key's value, so that a command
+// notebook is a machine with eight commands. "KEY TEXT" adds to a key's value, so that a command
 // which is lost, or applied twice, shows. "split KEY" gives the keys from there on to secondRange, or to the range after that if it is the second split.
 // "keep TEXT" replaces a text that is part of its state. "hold KEY TEXT" sets a record of history, and "release KEY" deletes it.
 // "count KEY" sets a key to the number of rows, and "erase KEY" deletes a row. After "keep row KEY" it reads that row whenever it is opened.
+// "wait DURATION" takes that long, as a read of the disk would.
 type notebook struct {
 	kept            []byte
 	descriptor      base.Descriptor
@@ -141,6 +142,8 @@ func (n *notebook) Apply(_ uint64, command []byte) statemachine.Outcome {
 		n.store.Set(statemachine.RowSpace+rest, []byte(strconv.Itoa(rows)))
 	} else if word == "erase" {
 		n.store.Delete(statemachine.RowSpace + rest)
+	} else if word == "wait" {
+		time.Sleep(must.Get(time.ParseDuration(rest)))
 	} else if word == "keep" {
 		n.kept = []byte(rest)
 	} else if key, text, _ := strings.Cut(statemachine.HistorySpace+rest, " "); word == "hold" {
