@@ -23,6 +23,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
@@ -77,6 +78,7 @@ func (l *liveTable) damageCaches(random *rand.Rand) {
 // Instants are taken, read in any order and released, while rows come, go and change, and partners join.
 // Unless something is broken on purpose nothing may need a second try, since that would hide a mistake.
 func TestEveryInstantMatchesTheModel(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // This file searches every order in which the processes of three nodes, and of their copies, can start, die and hear each other.
@@ -170,6 +171,7 @@ func TestACloneTakesOneNewLineageAndLeavesItsOriginalAlone(t *testing.T) {
 
 // A copy that hears a running original takes its own original's place. Even so, no folder changes its lineage once it has run in another.
 func TestNoFolderThatHasRunWithTheOriginalsEntersAClone(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	first := slices.Concat(disksAt(oldAddr)[1:], disksAt(newAddr))
 	worlds := search(first, func(int, int) bool { return true }, func(before, after world) {
 		for i, d := range after {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // giveZones puts the nodes in zones of some sizes.
@@ -50,6 +51,7 @@ func (c *cluster) wantAtMostInAZone(limit int) {
 }
 
 func TestRangesSpreadOverZonesWithFewPeers(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for _, sizes := range [][]int{{1, 1, 2}, {2, 2, 1}, {2, 2, 2}, {3, 3, 3}, {4, 3, 3}, {22, 21, 21}, {3, 3, 3, 3}, {5, 2, 2, 2}, {4, 4}} {
 		c := newZonedCluster(t, 40, sizes...)
 		c.wantAtMostInAZone((setSize + len(sizes) - 1) / len(sizes))

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -217,6 +218,7 @@ func firstBreach(flaw string) (breach string, in history, recoveries int) {
 }
 
 func TestNoOrderOfEventsLetsARecoveryTearOrInventSilently(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	breach, in, recoveries := firstBreach("")
 	t.Log(recoveries, "recoveries")
 	must.Equal(t, "the breach after "+string(in), breach, "")

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // stories calls visit with each moment that up to some number of changes lead to.
@@ -61,6 +62,7 @@ func forkBreach(m, truth moment) string {
 }
 
 func TestNoUncommittedEndOfTheLogOutranksWhatWasCommitted(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	recoveries := 0
 	stories(firstMoment(), 2, "", func(fork moment, common string) {
 		stories(fork, 2, "", func(dead moment, lost string) {

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -196,6 +197,7 @@ func TestARecoveredMetaGroupDropsAColumnOnlyIfThatIsKnownToHaveCommitted(t *test
 }
 
 func TestNoLagLetsARecoveredMetaGroupContradictANode(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	recoveries := 0
 	var visit func(moments []moment, story []string)
 	visit = func(moments []moment, story []string) {

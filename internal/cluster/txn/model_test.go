@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
@@ -247,6 +248,7 @@ const (
 var threeDeposits = flag.Bool("three", false, "also search the orders of three deposits, with no change of leader, which takes minutes")
 
 func TestNoOrderOfVerdictsAndFindingsShowsAWrongRow(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for deposits := 2; deposits == 2 || deposits == 3 && *threeDeposits; deposits++ {
 		states, wrong := search(func() model { return newBank(deposits, "") })
 		must.Equal(t, "a wrong row is shown", wrong, false)

@@ -18,6 +18,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/formattest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // record has the text of each value that is not null.
@@ -149,6 +150,7 @@ func fetchFromHistory(l *Layout, earlier []byte, lines [][]byte, pieceRows int) 
 }
 
 func TestANightCostsWhatHasChanged(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	replace := func(column, from, to string) func(author, record) {
 		return func(a author, r record) {
 			r[column] = strings.Replace(r[column], from, fmt.Sprintf(to, a.IntN(200)), 1)

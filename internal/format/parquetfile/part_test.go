@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
@@ -50,6 +51,7 @@ func BenchmarkPart(b *testing.B) {
 }
 
 func TestAPartHasItsRowsAndTheirBounds(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	used := new(PartWriter)
 	for seed, count := range []int{0, 1, 7, 300, 40_000, 70_000} {
 		def, lines := randomExport(uint64(seed), count)

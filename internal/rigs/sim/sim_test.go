@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 var (
@@ -70,10 +72,12 @@ var rare = []string{
 func TestSimulation(t *testing.T) { simulate(t, Run, rare) }
 
 func TestWideRows(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	simulate(t, RunWide, []string{"an instant is read beside cold cells", "a split carries history", "an observer is seeded with history", "pins share history"})
 }
 
 func TestRetiring(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	simulate(t, RunRetiring, []string{"freeze: ok", "freeze: refused", "freeze: moved", "neighbours are retired together", "a successor inherits pieces"})
 }
 

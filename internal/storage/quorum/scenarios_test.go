@@ -3,6 +3,8 @@ package quorum_test
 import (
 	"os"
 	"testing"
+
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 var (
@@ -12,6 +14,7 @@ var (
 )
 
 func TestTheRuleIsSafe(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	requireSafe(t, map[string]bounds{
 		"a pair":                 {path: "ab", candidates: all, victims: all, terms: 3, entries: 3, writes: 1, rollbacks: 2},
 		"three":                  {path: "abc", candidates: all, victims: a, terms: 3, entries: 2, writes: 1, rollbacks: 1},

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -492,6 +493,7 @@ func (l *wideLog) end() error {
 }
 
 func TestEveryInstantIsRightAfterRandomLogsOfWideRows(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	reached := map[Layer]bool{}
 	for seed := range quickOrLong[uint64](10, 80) {
 		l := &wideLog{

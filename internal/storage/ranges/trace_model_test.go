@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -142,6 +143,7 @@ func debit(id int, amount int64) Write {
 }
 
 func TestATraceIsRightAfterEveryShortLog(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	transactions := [][]Write{{put(0, 9)}, {debit(0, 1), add(1, 1)}, {add(1, 1), debit(2, 1)}, {ifVersion(1, put(0, 5)), del(2)}, {put(2, 3)}}
 	const length = 4
 	choices := 2*len(transactions) + 3
@@ -272,6 +274,7 @@ func (l *randomLog) step() {
 }
 
 func TestATraceIsRightAfterRandomLogs(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	traceRandomLogs(t, 6000, func(l *randomLog) {
 		l.tracing = newTracing(50)
 		l.steps(40)
