@@ -80,3 +80,30 @@ The test demanded it among the rows. It now also takes exactly that one form, an
 
 The store's model of history hung once, for 21 minutes. Its stacks showed an import in `MemFS.Link`, which takes a read lock twice, and a power cut waiting for the write lock between the two.
 The product was not involved. `disktest.Crashable` keeps the two calls apart, for the tests that cut the power while an import may be under way. Their steps, seeds and cuts are the same.
+
+## Three tests that were wrong
+
+Two failed in a run of CI on crowded cores, and the third while we timed the quick tests. The product was right each time.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestSendersThatWriteForThemselvesNeverWaitForAFullSocket` | We suspected a lost wake-up. But it stalled the path, so the receiver hung up whenever the sending took over a second. A sleep of 1.5 s reproduced that. | It holds up the reader instead, and passes with a sleep of 4 s. |
+| `TestPullTakesTheCopyThatItReplacesForItsBase` | Its slow link brought a whole copy in 54 ms, so any stall rightly ended the comparing. | The link takes half a minute. It passed 16 runs in which the nodes and `pull` were stopped for up to 0.3 s at a time. |
+| `TestEveryRangeThatANodeLeadsCanWaitForItsDiskAtOnce` | It slept in answers, which hold the combiner and must not block. Later proposals then waited, in 8 of 1,800 runs. | The command sleeps instead. None of 3,600 runs failed, and it fails with one worker too few. |
+
+We then repeated about 90 new or changed unit tests for 8 s each, and about 400 tests of replicas, control, admission and the transport for 3 s each, with 32 threads on six crowded cores. None of some 73,000 runs failed, but the slow ones had only a few each.
+
+## The race detector, and the build without cgo
+
+We ran the detector on the packages with concurrency, and on some tests of `follow`, backups, `sync` and whole nodes with executables that were built with it. It found one race, in a test, and none in the product.
+It also turns on Pebble's own checks, whose disk in memory spoils each buffer that it is given, as its interface allows. A load's draft summed its bytes after writing them, so every load failed there. It now sums them first. Real files never change the buffer.
+
+CI runs the detector on 31 packages whose tests take seconds under it, each of which first passed five times on crowded cores. Each has one thread, since Go 1.26 shares one race context among all the threads that fire a simulated clock's timers.
+The client, the API, exports, loads, ranges, replicas, the store and upkeep are left out: under the detector they ran out of our three to six minutes, or of a test's own patience. So only part of their tests has had it.
+
+CI used to test a build with cgo, whose store keeps its blocks outside Go's heap. Without cgo, nodes with a limit of 512 MiB peaked at 390 and 391 MiB in the two tests of that limit, and the worst flood took 951 MiB of the 1,216 that are allowed.
+
+## The quick tests
+
+The 33 slowest packages of a plain `go test` took about 810 s of CPU on a crowded machine, without compiling. Fifteen searches and models, which we estimate at a third of that, now count as long tests.
+That leaves about five minutes on two cores by estimate, and the first compilation comes on top.
