@@ -105,5 +105,5 @@ CI used to test a build with cgo, whose store keeps its blocks outside Go's heap
 
 ## The quick tests
 
-The 33 slowest packages of a plain `go test` took about 810 s of CPU on a crowded machine, without compiling. Fifteen searches and models, which we estimate at a third of that, now count as long tests.
+The 34 slowest packages of a plain `go test` took about 810 s of CPU on a crowded machine, without compiling. Fifteen searches and models, which we estimate at a third of that, now count as long tests.
 That leaves about five minutes on two cores by estimate, and the first compilation comes on top.
