@@ -63,7 +63,12 @@ It does not yet have observers that adopt effects, so following the writes still
 | Partners in time | 0 | 0 | 0 | 0 |
 
 The slices were sized after 19 to 45 s. Until then the nodes mostly measured, and that was mostly the cost of over 500,000 small reads, of about 120 µs each: every slice reads every file, once for its size and once for its rows.
-The later changes are aimed at that. The cleanup failed again, at 62 s. The caches were empty after 10 s, and the rest was history, which we infer was on observers that lagged by 84 s.
+The later changes are aimed at that: with them and with adopted effects, `6544645d` had all but two sized within 8.4 s, and 386 of 600 partners in time. The cleanup of `24873e80` failed again, at 62 s. The caches were empty after 10 s, and the rest was history, which we infer was on observers that lagged by 84 s.
+
+In the night of `6544645d` the survivors were 7 to 12% idle while slices lasted, and their program had 2.1 to 2.5 of the four cores. So the larger slices waited for cores, behind the smaller ones. Two things are still unexplained or open.
+
+- **The survivors sorted about 2.6 GB from scans after the kill.** Our guess is that files of the standing copy were missing for want of disk.
+- **The node that returned never caught up.** It was past the voters' recorded effects, applied commands on half of its cores, and had observers seeded again after 250 s. We infer that its history is what failed the cleanup, at 69 s.
 
 ## On one machine
 
@@ -91,6 +96,22 @@ The run of `aa618ff8` showed the false suspicions, and that of `9398ebad` the he
 ## Three seeds
 
 The seeds of [the one-machine night](passing-the-night.md#three-seeds) are 9311, 9312 and 9313, with its command unchanged. They were named here before they were run.
+`fa28ea1f` and `10c0e650` ran each once, in turn, on a guest of 32 cores that ran nothing else. The later build has other changes too, above all to observers and to the live path.
+
+| Seed | Build | Waited for the host, CPU seconds | In time, of 200 | Longest wait, s | Slices sized: first, half, last, s | `commits` |
+|--:|---|--:|--:|--:|---|---|
+| 9311 | `fa28ea1f` | 1,567 | No report within 330 s | | | |
+| 9311 | `10c0e650` | 456 | **146** | 47.8 | 4.0, 5.5, 7.2 | **Failed** |
+| 9312 | `fa28ea1f` | 128 | 194 | 40.3 | 3.4, 3.8, 4.5 | Passed |
+| 9312 | `10c0e650` | 30 | **200** | 36.6 | 2.1, 2.5, 3.0 | Passed |
+| 9313 | `fa28ea1f` | 5 | 200 | 35.9 | 2.4, 2.6, 3.4 | Passed |
+| 9313 | `10c0e650` | 2 | **200** | 33.3 | 1.8, 2.3, 3.0 | Passed |
+
+**Two seeds of three had every partner in time, so the target is missed.** In the first, the host took 18% of the storage nodes' cores in the night, and the baseline's median write already took 2.2 s. It was not repeated.
+The host grew quieter from run to run, which favours the later build. Only the last pair compares well, and there both builds had everyone in time.
+Every copy was right, and no write was lost. No night passed as a whole: the quiet ones failed on lingering latency, in the 10 s after the cleanup.
+
+Sizes count from the first request, so they include the snapshot, and the second over which partners begin. Counted from its own request, the last slice had its size after 2.4 s at best. **The target of 1 s is missed.**
 
 ## Many ranges
 
