@@ -203,6 +203,76 @@ The night was void, since both baselines were uneven, but its latencies are far 
 
 The causes were [uneven leaders](even-leaders.md) and [too few workers to apply their entries](apply-workers.md).
 
+## The settlement night with cheap observers
+
+Do [the fixes to a saturated tier](saturated-tier.md) and [adopted effects](observing-effects.md) end that regression? Both nights had the same command and seed as above, once each, on new machines.
+For the second we took the 31 of 50 machines that lost least in 15 s of spinning, and the partners' had 6 cores. That helped little, since the hosts' theft moves within minutes.
+
+| | `24873e80`: the tier's fixes | `6544645d`: effects and longer files too |
+|---|--:|--:|
+| Partners in time, of 600 | **0** | **386** |
+| Slices sized: half, 90%, the last, s | 32, 44, 45 | 6.2, 7.8, 12.5 |
+| Slices verified | 67, 101, 150 | 15, 50, 106 |
+| Whole copies verified | 259, 261, 262 | 189, 190, 191 |
+| Copies finished, of 1,200; 31 GB on the wire | All | All |
+| Transactions committed | **97.8%** | **98.1%** |
+| Read p50 and p99 in the night, ms | 21, 5,538 | 20, 514 |
+| Most that a host took from a storage node | 58% | 27% |
+| Export nodes' cores before the night | 4.0 | 0.9 |
+| Cleanup, s; the limit is 60 | **62** | **69** |
+
+| The two surviving export nodes, from 20 to 70 s | `24873e80` | `6544645d` |
+|---|--:|--:|
+| Computing | 44% | 45% |
+| System calls | 16% | 13% |
+| The tunnel and the kernel | 13% | 19% |
+| Awaiting the disk | 2% | 1% |
+| Taken by the host | 8% | 13% |
+| Idle | 17% | 9% |
+
+**The regression is over, and both nights still failed.** The second took 191 s. A whole copy's own link needs about 55 s, and the earlier limit of 50 s for the cores was reckoned with all four of each, where the program gets 2.1 to 2.5.
+
+- **The last slices were the largest,** since the smallest go first. Of the far partners 294 of 296 were in time, of the middle ones 92 of 266, and of the near ones none of 38. At about 15 CPU seconds a GB, 20 GB of slices take the survivors 70 to 100 s.
+- **The whole copies had what the slices left,** and ran at their links' speed only for the last 25 s.
+- **The refused writes came while the zone was dead.** Every commit then needs both survivors, and some had lost half of their CPU.
+- **The cleanup waited for the export node that returned,** which [never caught up](bugs/export-node-never-catches-up.md). That fix has not run on machines.
+
 ## Where a delayed request waits
 
 Nodes now log which step of a request took over 200 ms, at which node and range. In the wide night on machines, which steps make the stretches of slow writes? One machine has no hosts that take a node's cores for half a minute, and no price for a packet.
+
+Each night ran once, on other machines than the rest. The last two had a baseline of 180 s. In the second, every storage node dumped its goroutines each 4 s. The third ran on the quietest 38 of 50 machines, and its first load machine had 4 cores.
+
+| | `70eaf947` | `7d2b7d24` | `6544645d` |
+|---|--:|--:|--:|
+| What it adds | The log | [Workers for leaders](apply-workers.md), leaders placed by CPU, and effects | The block cache kept beside snapshots |
+| Seed | 6305 | 6306 | 6307 |
+| **CPU that the hosts took from storage nodes, in the mean** | 5.6% | 15.4% | 13.6% |
+| Loading, s | 81 | 172 | 143 |
+| The longest wait, s | **213** | 445 | 353 |
+| The limit, from bare TCP on the same machines | 149 | 174 | 199 |
+| The night over the limit | **1.4 times** | 2.6 times | 1.8 times |
+| The export exists: half, 90%, the last, s | 2.6, 2.6, 2.6 | 2.8, 3.1, 3.1 | 27, 27, 27 |
+| The first byte has come | 3.0, 3.6, 3.6 | 4.9, 5.3, 6.1 | 29, 33, 33 |
+| The copy is verified | 205, 208, 213 | 370, 438, 445 | 313, 346, 354 |
+| Reads before the night: median and slowest 1%, ms | 14, 100 | 30, 1,720 | 27, 582 |
+| Reads in it | 13, 74 | 31, 7,373 | 37, 1,196 |
+| Transactions before the night | 92, 578 | 241, refused | 301, refused |
+| Transactions in it | 89, 762 | 1,188, refused | 1,114, refused |
+| Transactions committed | 99.9% | **82%** | **87%** |
+| Verdict | Void | **Failed** | **Failed** |
+
+| Export nodes' time, until about half had finished | `70eaf947` | `7d2b7d24` | `6544645d` |
+|---|--:|--:|--:|
+| Computing | 27% | 24% | 27% |
+| System calls | 19% | 15% | 18% |
+| The tunnel and the kernel | 28% | 27% | 30% |
+| Awaiting the disk | 1% | 1% | 1% |
+| Taken by the host | 11% | 16% | 13% |
+| Idle | 15% | 18% | 11% |
+
+Every copy and read was right in all three, and no write was lost. The first has a tail of only 6 s. In the others, hosts took up to 49% of the partners' machines.
+
+**The live load alone fills these storage nodes.** With no exports they are 72 to 78% busy, and a task waits for a core nearly half of the time. So the last two nights refused writes in their baselines too.
+In the third, one node's disk also stalled, with 47% of its time spent waiting, and up to six nodes were marked as slow at once. The others then led up to 66 ranges, where an even share is 41.
+The delays were between commit and apply on those. In one dump, over 40 of a node's goroutines waited for the locks of Pebble's block cache, which has 16 shards on four cores.
