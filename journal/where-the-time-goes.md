@@ -276,3 +276,22 @@ Every copy and read was right in all three, and no write was lost. The first has
 **The live load alone fills these storage nodes.** With no exports they are 72 to 78% busy, and a task waits for a core nearly half of the time. So the last two nights refused writes in their baselines too.
 In the third, one node's disk also stalled, with 47% of its time spent waiting, and up to six nodes were marked as slow at once. The others then led up to 66 ranges, where an even share is 41.
 The delays were between commit and apply on those. In one dump, over 40 of a node's goroutines waited for the locks of Pebble's block cache, which has 16 shards on four cores.
+
+### The builds or the hosts?
+
+The two failed nights had both the new code and noisier hosts. So the builds took turns on the third night's machines and table, under one unbroken live load with no exports. Every 108 s all nodes were killed together, and started with the other build.
+
+| From 70 to 100 s after each start | `6544645d` | `fa28ea1f`, before these changes |
+|---|--:|--:|
+| Transactions committed, % | 94, 83, 80 | 59, 61, 79 |
+| Read p99, the median of the windows, ms | 219, 293, 295 | 289, 235, 212 |
+| CPU that the hosts took from storage nodes, % | 11, 12, 14 | 14, 16, 12 |
+
+**Neither build carries this load on hosts that take an eighth of the CPU, and the new one is no worse.** It is weak evidence of a gain: the caches were still filling, the first turn had had two minutes more for that, and the old build's worst turns had the most theft.
+All 18.6 million answered reads were right, and no write was lost in the five restarts. After each, reads failed for 25 to 60 s, and writes had not recovered by the next.
+
+### What stands in the way
+
+1. **The storage nodes have no slack at this load.** The hosts took 5% in the two nights that committed over 99.8%, and 13% or more in those that failed. The gates need a baseline's read p99 under 50 ms, which only the quietest machines gave. Reading rows from the store takes a quarter of the program's CPU, and the tunnel and the kernel a fifth of the machine.
+2. **The block cache's locks** may turn a full core into a queue. Pebble fixes the number of shards by the cores. Fewer lookups for each row, or a bound on the workers that are not waiting for the disk, have not been tried.
+3. **The export nodes are at 1.4 times the limit** on quiet hosts, and rendering is the rest.
