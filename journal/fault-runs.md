@@ -327,6 +327,71 @@ Reading the code left two things open:
 - A range's refusal of a second prepare of one attempt is not gated by version. In a log of release 0.5 that can occur only just after a recovery has joined two neighbours, where 0.5 loses a write. Replicas of the two releases would then differ.
 - A marker outlasts a later run of its node that could not write it, such as one of release 0.5 or on another machine. If an operator has vouched for that run while half of the witnesses were cut off, those would uphold the marker beside the old folder. This was not tried.
 
+## Observers that adopt effects
+
+Another model-run tester used the same checker once observers [adopted effects](observing-effects.md), and leaders had their own apply workers. It added three things.
+
+- One instant is held throughout, also across an upgrade. Others are first read when they are up to two minutes old: whole, as slices, and as changes since the first.
+- The nodes' counters are summed, to show what a run reached. A scan that does not match its totals is a breach, since no client would see it.
+- An export node stays away for most of a minute, and its catching up is timed.
+
+| Commit | Storage and export nodes | Mix | Faults | Commits | Exports | Entries adopted | Flagged |
+|---|---|---|--:|--:|--:|--:|---|
+| `caaa0642` | 4, 2 | Every kind of fault, changes of columns, loads | 35 | 21,816 | 654 | 78% | None |
+| `caaa0642` | 3, 2 | Old disks. Standing copies were built, but never used. | 20 | 35,894 | 734 | 84% | None |
+| `5725376c` | 3, 2 | Mixed with release 0.5, and then upgraded | 26 | 41,810 | 956 | 85% | None |
+| `5725376c` | 3, 2 | Standing copies | 12 | 44,888 | 202 | 88% | One 503 |
+| `5725376c` | 3, 2 | Large pieces, for second nights | 19 | 30,932 | 401 | 89% | None |
+| `5725376c` | 4, 2 | Mixed with `fa28ea1f`, and then upgraded | 34 | 25,835 | 697 | 76% | None |
+| `5725376c` | 3, 2 | The race detector | 11 | 2,350 | 129 | 73% | 33 failed tries |
+| `88f7800f` | 3, 2 | Stalling logs, whose checkpoints empty the backlogs | 34 | 15,743 | 609 | 20% | None |
+| `88f7800f` | 3, 2 | Damaged files | 28 | 26,902 | 661 | 80% | None |
+| `88f7800f` | 3, 2 | 80 writers on two hot keys of each table | 25 | 122,943 | 880 | 94% | None |
+| `88f7800f` | 3, 2 | Only tables whose columns change and whose rows are replaced | 22 | 40,575 | 554 | 87% | None |
+| `88f7800f` | 6, 3 | Zones, small ranges, every kind of fault | 41 | 28,764 | 827 | 74% | None |
+| `5725376c` | 3, 2 | The race detector | 16 | 3,887 | 172 | 73% | None |
+| `88f7800f` | 3, 1 | Long faults, beside 6 MB/s of other writes | 8 | 35,874 | 888 | 75% | None |
+| `c355b3f4` | 3, 2 | Rows of about 60 KB | 24 | 31,721 | 699 | 84% | None |
+| `c355b3f4` | 4, 2 | Release 0.5, with old disks, loads and purges | 49 | 43,874 | 968 | 80% | 34 answers |
+| `76e61862`, before it was rebased | 3, 2 | An export node away for 45 to 60 s | 3 | 62,202 | 957 | 87% | None |
+| `55b47fc2` | 3, 2 | Likewise, with 1,000 commits a second | 3 | 180,422 | 411 | 67% | None |
+| `55b47fc2` | 4, 2 | Release 0.5, with old disks, loads and purges | 38 | 53,184 | 1,054 | 82% | None |
+| `21d66907` | 4, 2 | Every kind of fault, changes of columns, loads | 36 | 24,932 | 946 | 78% | None |
+| `21d66907` | 3, 2 | Standing copies | 13 | 46,160 | 218 | 88% | None |
+| `21d66907` | 3, 2 | Large pieces, and an export node away | 10 | 35,002 | 374 | 88% | None |
+| `21d66907` | 4, 2 | Release 0.5, with old disks, loads and purges | 39 | 29,312 | 670 | 77% | None |
+| `21d66907` | 4, 2 | Mixed with `fa28ea1f`, and then upgraded | 35 | 29,554 | 743 | 73% | None |
+
+No run had a lost write, a wrong row or a scan that did not match its totals. Each took 3 to 5 minutes on crowded cores, and has no seed. The last five came after the last change of code.
+The 24 had 581 faults, 56 of them old disks, with a million commits, 5.1 million reads, 1,663 changes of columns, 216 successions and 184,000 purged rows.
+Of 15,404 exports, 3,295 were slices, 1,299 were changes, and 1,728 were of the instants that had been held. Nodes sent 15,719 pieces as patches, and three runs used standing copies, for 113 MB.
+In eight returns, an export node was within 1.5 s of its voters after 3 to 8 s. That load does not saturate it, so this says nothing of [a node that is far behind](bugs/export-node-never-catches-up.md).
+
+Three runs were flagged.
+
+- **The one 503** came 0.2 s after the meta group began a new term, as it does when it finds an old disk. The checker allows 8 s for recovery, and had counted those from the taking of the image. It now counts from the old disk's return.
+- **The 33 failed tries** came 8 to 11 s after a node was told to stop, under the race detector, on badly crowded cores. They were not traced. A second run under the race detector, with another mix, had none. Neither found a race.
+- **The 34 answers** came before the upgrade was finished. Release 0.5 has no `delete-rows`, and the changelog says that a replacement then needs `discard_writes`. The checker learned both.
+
+The checker caught all 55 kinds of lie that were planted in its records. Two builds had planted faults too: their observers left out one adopted row in 307, or about one other record in 31.
+Both were found within 8 s, by the count of mismatches alone. No client got a wrong byte in their 450 exports, since the totals sent each such scan to another replica.
+The record says nothing of latency, clocks, backups, sources, or power cuts that lose unsynced data. It does not judge where leaders are placed, and no counter shows that a piece stayed open between a comparison's questions.
+
+### The tests that were changed
+
+The tester also read every change to a test that `fa28ea1f` had, and the lines that later commits took out of newer tests.
+
+| Test | What had been lost | Now |
+|---|---|---|
+| `whole.TestObserversAdoptEffectsThroughFaultsAndServeEveryInstant` | Any bound on the entries that are applied, and transactions across ranges | It has both, with the other clients at rest. It also reads the instant from before each fault, and allows no mismatch. It finds the first planted fault, but not the second. |
+| `observer.TestAnObserverTakesEachEntryOnceWhateverEffectsItIsOffered` | Orders of six steps | It tries them again, in 52 s. |
+| `pgcopy.FuzzReadRow` | Every json value that is valid, but not in Tidemark's form | Such a value must be refused, or make one line that no export has. |
+| `whole.TestACutDamagedOrMixedUpBackupReplacesNothing` | The first format that is unknown | It tries that one. |
+| `week.TestPostgreSQLKeepsAnOlderReadersRowsWhenAllAreReplaced` | That `sync` prints nothing | It may speak only of its wait. |
+
+The others are as strict as before, or went with what they tested. The pull of a changed table now has a link of 10 kB/s, and `client.TestComparingIsNeverMuchSlowerThanAWholeCopyAndGoesOnWhereItIsQuicker` has the former 6 MB/s, on a simulated clock.
+No test now checks that the observers' reported lag is large when they are far behind, as one of the deleted tests of their delay did.
+
 ## A reboot, a rebuild and a resizing
 
 Each row below is a benchmark in `internal/rigs/e2e`, with all nodes on one machine of 32 cores and one disk.

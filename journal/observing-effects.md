@@ -102,7 +102,7 @@ So no rule by the number or size of the nodes is needed. What a second observer 
 ## The tests
 
 - `ranges.TestEffectsLeaveAnObserverAsItsCommandsWouldAfterEveryShortLog` and `ranges.TestEffectsLeaveAnObserverAsItsCommandsWouldAfterRandomLogs` compare the state, every record and what followers were told, at each stretch's end.
-- `observer.TestAnObserverTakesEachEntryOnceWhateverEffectsItIsOffered` tries every order of five steps among thirteen, with lost stretches, other voters and a forked log.
+- `observer.TestAnObserverTakesEachEntryOnceWhateverEffectsItIsOffered` tries every order of six steps among thirteen, with lost stretches, other voters and a forked log.
 - `whole.TestObserversAdoptEffectsThroughFaultsAndServeEveryInstant` runs whole nodes. Its first form failed on one seed of four, since it counted the other clients' pins among the entries that should be adopted.
   Two more forms failed, on ranges that had just split off and are recorded only once their observers have asked, and on pins that resting clients were still finishing.
   It now requires that nine tenths of its own writes be adopted, where it asked for four fifths of all entries.
