@@ -1,6 +1,7 @@
 package control
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -11,43 +12,77 @@ import (
 // The pace of repair is measured over the last two minutes, which allows for copying a range over a slow link.
 const backlogEvery, backlogSamples = 2 * time.Second, 60
 
-// backlogLog has the bytes that repair had left to copy, at intervals of backlogEvery, since it last had none.
-type backlogLog []int64
-
-func (b backlogLog) with(bytes int64) backlogLog {
-	if bytes == 0 {
-		return nil
-	}
-	return base.KeepLast(b, backlogSamples, bytes)
+// replication is how many whole replicas a range has and lacks, and the bytes of each that it lacks.
+type replication struct {
+	held, missing int
+	bytes         int64
 }
 
-// rate returns the bytes that are rebuilt in a second. A rise counts as no progress, since it comes from a further failure.
+// backlogLog has the bytes that repair has copied in each interval of backlogEvery, since it last had none to copy.
+// Only a replica that a range has gained counts, since a backlog also shrinks when rows or tables are deleted.
+type backlogLog struct {
+	lacking map[base.RangeID]replication // at the last sample
+	copied  []int64
+}
+
+func (b backlogLog) with(ranges iter.Seq2[base.RangeID, replication]) backlogLog {
+	next, copied := backlogLog{lacking: map[base.RangeID]replication{}}, int64(0)
+	for id, r := range ranges {
+		was := b.lacking[id]
+		copied += int64(min(max(r.held-was.held, 0), was.missing)) * was.bytes
+		if r.missing > 0 {
+			next.lacking[id] = r
+		}
+	}
+	if len(b.lacking) > 0 && len(next.lacking) > 0 {
+		next.copied = base.KeepLast(b.copied, backlogSamples, copied)
+	}
+	return next
+}
+
+// rate returns the bytes that are rebuilt in a second.
 func (b backlogLog) rate() int64 {
-	var copied int64
-	for i := 1; i < len(b); i++ {
-		copied += max(b[i-1]-b[i], 0)
+	var total int64
+	for _, copied := range b.copied {
+		total += copied
 	}
-	return int64(float64(copied) / (float64(max(len(b)-1, 1)) * backlogEvery.Seconds()))
+	return int64(float64(total) / (float64(max(len(b.copied), 1)) * backlogEvery.Seconds()))
 }
 
-// backlog counts the replicas that must be copied whole. One whose node may yet return to it is not among them. The caller holds l.mu.
-func (l *Leader) backlog(s situation) meta.Backlog {
-	b, stays := meta.Backlog{Rate: l.backlogs.rate()}, map[base.NodeID]bool{}
-	for _, n := range s.storage {
-		stays[n.ID] = !l.leaving(n)
-	}
-	down := setOf(l.outages.Ranges)
-	for _, r := range s.ranges {
-		missing := s.want(r)
-		for _, member := range r.Descriptor.Replicas {
-			if holds := !member.Learner || member.Demoted || r.Descriptor.Voters() == 1; holds && stays[member.ID.Node()] {
-				missing--
+// replications yields the ranges that repair can work on. A replica whose node may yet return to it is not missing. The caller holds l.mu.
+func (l *Leader) replications(s situation) iter.Seq2[base.RangeID, replication] {
+	return func(yield func(base.RangeID, replication) bool) {
+		stays, down := map[base.NodeID]bool{}, setOf(l.outages.Ranges)
+		for _, n := range s.storage {
+			stays[n.ID] = !l.leaving(n)
+		}
+		for _, r := range s.ranges {
+			id, held := r.Descriptor.ID, 0
+			for _, member := range r.Descriptor.Replicas {
+				if holds := !member.Learner || member.Demoted || r.Descriptor.Voters() == 1; holds && stays[member.ID.Node()] {
+					held++
+				}
+			}
+			if r.Remnant || down[id] {
+				continue
+			}
+			state := replication{held: held, missing: max(s.want(r)-held, 0)}
+			if state.missing > 0 {
+				state.bytes = l.reportOf(id).bytes
+			}
+			if !yield(id, state) {
+				return
 			}
 		}
-		if missing > 0 && !r.Remnant && !down[r.Descriptor.ID] {
-			b.Replicas += missing
-			b.Bytes += int64(missing) * l.reportOf(r.Descriptor.ID).bytes
-		}
+	}
+}
+
+// backlog counts the replicas that must be copied whole. The caller holds l.mu.
+func (l *Leader) backlog(s situation) meta.Backlog {
+	b := meta.Backlog{Rate: l.backlogs.rate()}
+	for _, r := range l.replications(s) {
+		b.Replicas += r.missing
+		b.Bytes += int64(r.missing) * r.bytes
 	}
 	return b
 }
@@ -56,7 +91,7 @@ func (l *Leader) sampleBacklog() {
 	s := l.situation()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.backlogs = l.backlogs.with(l.backlog(s).Bytes)
+	l.backlogs = l.backlogs.with(l.replications(s))
 }
 
 // rangesBehind counts, for each node, the ranges whose leaders say that it has much to catch up on, or in which it has lost its vote. The caller holds l.mu.
