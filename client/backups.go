@@ -48,6 +48,16 @@ type Settings struct {
 	SigningKey []byte `json:"signing_key,omitempty"`
 	// Drops tell the backup's columns from others of their names. Every cluster takes them, new or not. They are nil in a backup of cluster version 4.
 	Drops []Drop `json:"drops,omitzero"`
+	// Withheld are the grants that Keys cannot have as they are. A restore only reports them.
+	Withheld []WithheldGrant `json:"withheld,omitempty"`
+}
+
+// WithheldGrant names a column or a table that is later than the position at which a backup has its source. It could cover more if it were restored without that.
+type WithheldGrant struct {
+	Key   string `json:"key"`
+	Grant Grant  `json:"grant"`
+	// Partly says that the key lacks only the later columns, since no condition is on one.
+	Partly bool `json:"partly,omitempty"`
 }
 
 // Drop is the last time before a backup that a column of some name was dropped.
@@ -73,6 +83,7 @@ type OldSecret struct {
 // Without returns the settings with some tables taken out of keys and schedules. A schedule that has no other table goes too.
 func (s Settings) Without(gone func(table string) bool) Settings {
 	s.Keys, s.Schedules = slices.Clone(s.Keys), slices.Clone(s.Schedules)
+	s.Withheld = slices.DeleteFunc(slices.Clone(s.Withheld), func(w WithheldGrant) bool { return gone(w.Grant.Table) })
 	for i := range s.Keys {
 		if k := &s.Keys[i]; k.Role == "partner" {
 			k.Tables = slices.DeleteFunc(slices.Clone(k.Tables), gone)

@@ -78,7 +78,7 @@ func (b *batch) ask(ctx context.Context, home *node) {
 		return all.requestColumns(ctx, n, piece.BatchParameter+"="+strings.Join(offsets, ","), piece.Progress{})
 	}
 	fail := all.attempt(ctx, home, new(all.client.newRetrier()), request, b.receive)
-	if fail != nil && !fail.transient && fail.code != Forbidden { // by a node of an earlier release, or by a proxy
+	if fail != nil && !fail.transient && fail.code != Forbidden { // as by a proxy
 		all.batchRefused.Store(true)
 	}
 }

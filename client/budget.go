@@ -55,9 +55,6 @@ func (b *budget) noteServed(neededRepeat bool) {
 	}
 }
 
-// ample reports whether there is enough for repeats that are not needed, and may only save time.
-func (b *budget) ample() bool { return len(b.saved) > mostSaved/2 }
-
 // holdAfter returns for how long a call that has made so many repeats may be held.
 func holdAfter(repeats int) time.Duration {
 	return scatter(min(firstHold<<(2*min(repeats, 4)), longestHold))

@@ -62,7 +62,7 @@ type call struct {
 	effect         effect
 	idempotencyKey string
 	repeatFor      time.Duration // if set, how long after an attempt the cluster is sure to recognise a repeat of it
-	doubt          *doubt        // set for a commit
+	openCommit     *openCommit   // set for a commit
 	ops            []Op          // likewise
 	settled        bool          // an answer has given that commit's outcome
 	lastCall       time.Time     // see [lastCall]
@@ -199,11 +199,7 @@ func (c *Client) takeAnswer(n *node, call *call, resp *http.Response) ([]byte, *
 		call.table.refreshSoon()
 	}
 	if resp.StatusCode/100 != 2 {
-		f := refusal(n, resp)
-		if f.code == NotFound && call.path == metaRecoveryPath {
-			f.err = fmt.Errorf("%s cannot recover the meta group, so upgrade that node first: %w", n.url, f.err)
-		}
-		return nil, f
+		return nil, refusal(n, resp)
 	}
 	call.header = resp.Header
 	n.notePace(resp.Header)

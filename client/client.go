@@ -80,7 +80,7 @@ type Client struct {
 	nodes         *nodeSet
 	budget        *budget
 	clock         clusterClock
-	doubts        doubts
+	openCommits   openCommits
 
 	routes       sync.Map // table name to *routes
 	routeLookups singleflight.Group

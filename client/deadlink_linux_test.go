@@ -16,6 +16,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // dropAll makes a socket discard every packet unacknowledged, as a NAT does that has forgotten the connection.
@@ -28,6 +29,7 @@ func dropAll(conn net.Conn) {
 }
 
 func TestACommitOutlastsConnectionsThatANATHasForgotten(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	cluster := fake.New(t, 1)
 	var accepted sync.Map

@@ -45,10 +45,10 @@ type Follower struct {
 	client   *Client
 	name, id string
 
-	steps  sync.Mutex // held during a step
-	serial uint64     // of the last step or note
-	split  uint64     // the step whose writes are allowed, or zero
-	doubt  error      // why the position is not known
+	steps       sync.Mutex // held during a step
+	serial      uint64     // of the last step or note
+	split       uint64     // the step whose writes are allowed, or zero
+	positionErr error      // why the position is not known
 
 	mu       sync.Mutex
 	source   Source
@@ -137,8 +137,8 @@ func (f *Follower) Restart(ctx context.Context) (context.Context, error) {
 	f.steps.Lock()
 	defer f.steps.Unlock()
 	f.serial++
-	f.doubt = f.take(ctx, FollowerStep{Step: f.serial, Action: "restart"})
-	return f.writing(ctx, f.serial, f.doubt)
+	f.positionErr = f.take(ctx, FollowerStep{Step: f.serial, Action: "restart"})
+	return f.writing(ctx, f.serial, f.positionErr)
 }
 
 func (f *Follower) writing(ctx context.Context, step uint64, err error) (context.Context, error) {
@@ -155,8 +155,8 @@ func (f *Follower) Resume(ctx context.Context) (Source, error) {
 	f.steps.Lock()
 	defer f.steps.Unlock()
 	f.serial++
-	f.split, f.doubt = 0, f.take(ctx, FollowerStep{Step: f.serial, Action: "resume"})
-	return f.Source(), f.doubt
+	f.split, f.positionErr = 0, f.take(ctx, FollowerStep{Step: f.serial, Action: "resume"})
+	return f.Source(), f.positionErr
 }
 
 // SetNote replaces [Source.Note], which may have up to 512 KiB. The cluster erases the note whenever it voids the source's position itself.
@@ -176,8 +176,8 @@ func (f *Follower) SetTables(ctx context.Context, tables []string, adopt bool) e
 func (f *Follower) set(ctx context.Context, setting FollowerStep) error {
 	f.steps.Lock()
 	defer f.steps.Unlock()
-	if f.doubt != nil {
-		return f.doubt
+	if f.positionErr != nil {
+		return f.positionErr
 	}
 	f.serial++
 	setting.Step, _ = f.progress()
@@ -221,10 +221,10 @@ func (f *Follower) Release(ctx context.Context) error {
 
 // whenAllowed takes a step up to a time. If the source has stopped for a schedule, it waits for that snapshot.
 func (f *Follower) whenAllowed(ctx context.Context, to time.Time, step func() error) error {
-	for f.doubt == nil {
+	for f.positionErr == nil {
 		err := step()
 		if CodeOf(err) != SnapshotDue {
-			f.doubt = err
+			f.positionErr = err
 			return err
 		}
 		if err := f.awaitSnapshot(ctx); err != nil {
@@ -234,7 +234,7 @@ func (f *Follower) whenAllowed(ctx context.Context, to time.Time, step func() er
 			return err
 		}
 	}
-	return f.doubt
+	return f.positionErr
 }
 
 // awaitSnapshot returns once the source is short of its next scheduled time.

@@ -8,11 +8,11 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
 
-// AgeDoubt makes a commit whose outcome is unknown seem to have been first sent so long ago. A simulation does not reach that clock.
-func (c *Client) AgeDoubt(idempotencyKey string, age time.Duration) {
-	c.doubts.mu.Lock()
-	defer c.doubts.mu.Unlock()
-	for id, d := range c.doubts.open {
+// AgeCommit makes a commit whose outcome is unknown seem to have been first sent so long ago. A simulation does not reach that clock.
+func (c *Client) AgeCommit(idempotencyKey string, age time.Duration) {
+	c.openCommits.mu.Lock()
+	defer c.openCommits.mu.Unlock()
+	for id, d := range c.openCommits.open {
 		if id.idempotencyKey == idempotencyKey {
 			d.mu.Lock()
 			d.since = boottime.Now() - age
@@ -21,11 +21,11 @@ func (c *Client) AgeDoubt(idempotencyKey string, age time.Duration) {
 	}
 }
 
-// Doubts returns how many transactions the client remembers.
-func (c *Client) Doubts() int {
-	c.doubts.mu.Lock()
-	defer c.doubts.mu.Unlock()
-	return len(c.doubts.open)
+// OpenCommits returns how many transactions the client remembers.
+func (c *Client) OpenCommits() int {
+	c.openCommits.mu.Lock()
+	defer c.openCommits.mu.Unlock()
+	return len(c.openCommits.open)
 }
 
 // ShareNoReads has each read of a table make its own calls, as if it were of a range of its own.

@@ -158,3 +158,58 @@ func TestANodeThatCouldNotServeIsSoonUsedAgain(t *testing.T) {
 		must.Equal(t, "the node that serves", readFrom(t, c, id), leader)
 	})
 }
+
+// The leader serves one call at a time, also those that other nodes pass on, and is offered twice as many as it can. Its stream is soon full, and each call on it is late.
+func TestABusyLeadersCallsDoNotGoThroughOtherNodes(t *testing.T) {
+	const calls, serviceTime = 4000, 2 * outage / 4000
+	for name, offer := range map[string]func(*testing.T, *streaming){
+		"reads": func(t *testing.T, s *streaming) { offerReads(t, s.client, calls, 1) },
+		"commits among reads": func(t *testing.T, s *streaming) {
+			var all sync.WaitGroup
+			all.Go(func() { offerReads(t, s.client, calls*3/4, 1) })
+			for range calls / 4 {
+				all.Go(func() { must.Equal(t, "the commit's error", s.commit(t.Context()), nil) })
+				time.Sleep(outage / (calls / 4))
+			}
+			all.Wait()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fake.Simulate(t, func(t *testing.T) {
+				s := &streaming{Cluster: fake.New(t, 3)}
+				var busy atomic.Bool
+				var sent, atOthers atomic.Int64
+				turn := make(chan struct{}, 1)
+				s.SetFault(func(node int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+					inTurn := func(w http.ResponseWriter, r *http.Request) {
+						if busy.Load() && (r.Method == http.MethodPost || strings.HasSuffix(r.URL.Path, "/row")) {
+							sent.Add(1)
+							if node != 0 {
+								atOthers.Add(1)
+							}
+							turn <- struct{}{}
+							time.Sleep(serviceTime)
+							<-turn
+						}
+						serve(w, r)
+					}
+					if r.URL.Path == stream.Path {
+						s.serveStream(w, r, inTurn)
+					} else {
+						inTurn(w, r)
+					}
+				})
+				s.set(func(_ net.Conn, _ stream.Frame, run func() stream.Frame, reply func(stream.Frame)) { reply(run()) })
+				s.client = s.Client(t, client.Config{})
+				awaitRoutes(t, s.client, 3)
+				s.awaitStream(t)
+				busy.Store(true)
+				offer(t, s)
+				if atOthers.Load() > calls/10 || sent.Load() > calls*12/10 {
+					t.Errorf("%d calls were sent %d times, of which %d were to other nodes", calls, sent.Load(), atOthers.Load())
+				}
+				time.Sleep(outage)
+			})
+		})
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 func page(status int, body string, headers ...string) http.HandlerFunc {
@@ -40,6 +41,7 @@ var foreignPages = map[string]http.HandlerFunc{
 }
 
 func TestEveryCallOutlastsAProxysOwnAnswers(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	for name, foreign := range foreignPages {
 		t.Run(name, func(t *testing.T) {

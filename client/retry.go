@@ -34,7 +34,7 @@ type retrier struct {
 	budgeted bool  // it reads or commits rows
 	repeats  int   // that the budget has let through
 	needed   bool  // its last repeat was made for more than impatience
-	served   int64 // by the node of its last attempt, when that began
+	served   int64 // by the node of its last attempt, when that began or last stayed with it
 }
 
 func (c *Client) newRetrier() retrier { return retrier{client: c, since: time.Now()} }
@@ -47,6 +47,18 @@ func (r *retrier) pick(preferred *node) *node {
 
 // onlyBusy reports whether the node of the last attempt has served other calls since that began.
 func (r *retrier) onlyBusy(n *node) bool { return r.budgeted && n.served.Load() != r.served }
+
+// staysWith reports whether a late call should go on waiting for a node. It should if that has served others since it was last asked, and no better node is known.
+// Through any other node it would reach the same leader at several times the cost, and take the room of that node's own calls. An overload would then spread, and feed itself.
+func (r *retrier) staysWith(n *node, call *call) bool {
+	leader := call.table.leader(call.key)
+	misrouted := leader != nil && leader != n && leader.up.Load()
+	if misrouted || !r.onlyBusy(n) || time.Since(r.since) >= r.client.retryFor {
+		return false
+	}
+	r.served = n.served.Load()
+	return true
+}
 
 // stretch doubles a time limit each time that it runs out, so that slow links and nodes get through in the end.
 func (r *retrier) stretch(limit time.Duration) time.Duration { return limit << min(r.silences, 6) }

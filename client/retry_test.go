@@ -34,7 +34,7 @@ func TestACallIsNotRepeatedOnceTheClusterMayHaveForgottenIt(t *testing.T) {
 	defer server.Close()
 	c := must.Get(New(Config{URLs: []string{server.URL}, RetryFor: time.Hour}))
 	defer c.Close()
-	_, err := c.do(t.Context(), &call{method: http.MethodPost, path: "/v1/txn", effect: idempotent, idempotencyKey: "k", repeatFor: repeatFor, doubt: new(doubt)})
+	_, err := c.do(t.Context(), &call{method: http.MethodPost, path: "/v1/txn", effect: idempotent, idempotencyKey: "k", repeatFor: repeatFor, openCommit: new(openCommit)})
 	_, unknown := errors.AsType[*UnknownOutcomeError](err)
 	must.Equal(t, "the outcome is unknown", unknown, true)
 	must.Equal(t, "attempts", attempts.Load(), 1)

@@ -202,7 +202,7 @@ func (c *Client) attemptInTurn(ctx context.Context, n *node, call *call, retry *
 	}
 	began, givenUp := time.Now(), len(call.unheard)
 	call.stalled = n.room.stalledSince(retry.since)
-	call.doubt.send()
+	call.openCommit.send()
 	body, f := c.attempt(ctx, n, call, retry)
 	call.metBacklog = call.metBacklog || f != nil && f.code == Busy || len(call.unheard) > 0
 	if len(call.unheard) > givenUp {

@@ -124,7 +124,7 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 	if !isFollowers(ctx) { // a frame has no place for its turn
 		commit.frame = stream.Frame{Kind: stream.Commit, Head: []byte(idempotencyKey), Body: body}
 	}
-	leave := c.doubts.join(&commit)
+	leave := c.openCommits.join(&commit)
 	leader, err := c.coordinate(ctx, &commit, ops)
 	if err != nil {
 		return 0, leave(err)

@@ -17,7 +17,7 @@ func (c *Client) byKeyOrURL(ctx context.Context, byKey call, signedURL, ending s
 		}
 	}
 	body, err := c.do(ctx, &byURL)
-	useless := CodeOf(err) == NotFound || CodeOf(err) == Forbidden // the node is of an earlier release, or the cluster's secret has changed
+	useless := CodeOf(err) == NotFound || CodeOf(err) == Forbidden // the URL leads nowhere, or the cluster's secret has changed
 	c.keyRefused.Store(!useless)
 	switch {
 	case !useless:

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -40,6 +41,7 @@ func workThatStops() fake.Fault {
 }
 
 func TestAWaitForTheClustersWorkEndsOnceThatStandsStill(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for cause, call := range map[string]func(context.Context, *client.Client) error{
 		"export e is preparing, and has not got beyond 50%": func(ctx context.Context, c *client.Client) error {
 			_, err := c.AwaitExport(ctx, client.Export{ID: "e", State: "preparing"}, nil)

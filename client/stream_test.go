@@ -20,6 +20,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/stream"
 	fake "github.com/quarrytide/tidemark/internal/rigs/fakecluster"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // streamFault stands between a frame and its answer. run carries the call out, and reply sends an answer.
@@ -154,6 +155,7 @@ func TestACommitWhoseStreamBreaksAppliesOnce(t *testing.T) {
 
 // A firewall may forget one connection, while the node answers probes on others.
 func TestASilentStreamIsLeftAndThenClosed(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	s := startStreaming(t)
 	s.set(func(net.Conn, stream.Frame, func() stream.Frame, func(stream.Frame)) {})

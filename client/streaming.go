@@ -101,8 +101,8 @@ func (c *Client) streamOrDetour(ctx context.Context, n *node, call *call, retry 
 	end = func(bool) {}
 	resp, err := c.overStream(ctx, n, call, retry)
 	if resp == nil && err == nil && c.expectsStream(n, call) {
-		for limit := time.After(n.patience(retry.nearbyPatience(call))); resp == nil && err == nil; {
-			switch detour, f := c.awaitRoom(ctx, n, call, limit); {
+		for limit := time.NewTimer(n.patience(retry.nearbyPatience(call))); resp == nil && err == nil; {
+			switch detour, f := c.awaitRoom(ctx, n, call, retry, limit); {
 			case f != nil:
 				return nil, end, f
 			case detour:
@@ -119,22 +119,28 @@ func (c *Client) streamOrDetour(ctx context.Context, n *node, call *call, retry 
 
 // awaitRoom returns once a node's stream has room for a call, or the call has a place among the detours.
 // Only the first in line looks for those. If all did, a backlog would take the CPU that its calls need.
-func (c *Client) awaitRoom(ctx context.Context, n *node, call *call, limit <-chan time.Time) (detour bool, _ *failure) {
+// A call that stays beyond limit joins the line anew, so a standing line does not send only the calls that are about to run out of time.
+func (c *Client) awaitRoom(ctx context.Context, n *node, call *call, retry *retrier, limit *time.Timer) (detour bool, _ *failure) {
 	line := n.room.readLine
 	if call.frame.Kind == stream.Commit {
 		line = n.room.commitLine
 	}
 	var look <-chan time.Time
 	var detours chan<- struct{}
-	for join := line; ; join = nil {
+	for join := line; ; {
 		select {
 		case join <- struct{}{}:
+			join = nil
 			defer func() { <-line }()
 		case <-look:
 		case detours <- struct{}{}:
 			return true, nil
-		case <-limit:
+		case <-limit.C:
 			call.metBacklog = true
+			if !call.isWithdrawn() && retry.staysWith(n, call) {
+				limit.Reset(n.patience(retry.nearbyPatience(call)))
+				continue
+			}
 			return false, unsent(n, "has left too many of this client's calls unanswered")
 		case <-ctx.Done():
 			return false, unsent(n, "had no room for the call in time")
@@ -197,8 +203,7 @@ func (c *Client) overStream(ctx context.Context, n *node, call *call, retry *ret
 			call.table.noteAnswer(call.frame.Kind, len(answer.Body))
 			return answer.response()
 		case <-w.timer.C:
-			if call.effect == pointRead && retry.onlyBusy(n) && !c.budget.ample() {
-				retry.served = n.served.Load()
+			if call.effect == pointRead && retry.staysWith(n, call) {
 				w.timer.Reset(patience)
 				continue
 			}

@@ -26,7 +26,7 @@ func lastCall(ctx context.Context) time.Time {
 
 // isWithdrawn reports whether it is too late for a commit to join a backlog. One that is in doubt has nothing to lose.
 func (call *call) isWithdrawn() bool {
-	return !call.lastCall.IsZero() && !time.Now().Before(call.lastCall) && !call.doubt.isReached()
+	return !call.lastCall.IsZero() && !time.Now().Before(call.lastCall) && !call.openCommit.isReached()
 }
 
 // unheard is an attempt at a commit that was given up on a stream. It counts as flying until its answer comes, or its call ends.
@@ -56,10 +56,10 @@ func (c *Client) hearLate(call *call) (body []byte, f *failure) {
 // land notes how an attempt at a commit has ended.
 func (call *call) land(f *failure) {
 	call.settled = f == nil || f.settles
-	call.doubt.land(call.settled || f.uncertain)
+	call.openCommit.land(call.settled || f.uncertain)
 }
 
-// doCommit is [Client.do] for a commit. The attempts that are still unanswered at its end are left to the call's doubt.
+// doCommit is [Client.do] for a commit. The attempts that are still unanswered at its end are left to the call's [openCommit].
 func (c *Client) doCommit(ctx context.Context, call *call) error {
 	call.lastCall = lastCall(ctx)
 	_, err := c.do(ctx, call)
@@ -71,7 +71,7 @@ func (c *Client) doCommit(ctx context.Context, call *call) error {
 		}
 	}
 	for range call.unheard {
-		call.doubt.land(true)
+		call.openCommit.land(true)
 	}
 	return err
 }

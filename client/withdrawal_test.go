@@ -54,7 +54,7 @@ func TestACommitIsWithdrawnFromItsNodeInTimeToLearnItsOutcome(t *testing.T) {
 			err := s.commitInTenSeconds(t)
 			time.Sleep(2 * time.Second)
 			must.Equal(t, "the answer", client.CodeOf(err), map[bool]client.Code{false: client.Busy}[hasBegun])
-			must.Equal(t, "attempts and doubts", []int{int(sent.Load()), s.client.Doubts()}, []int{1, 0})
+			must.Equal(t, "attempts and doubts", []int{int(sent.Load()), s.client.OpenCommits()}, []int{1, 0})
 		})
 	}
 }
@@ -93,7 +93,7 @@ func TestALateAnswerEndsTheDoubtAboutAnAttemptThatWasGivenUp(t *testing.T) {
 			err := s.commitInTenSeconds(t)
 			time.Sleep(10 * time.Second)
 			must.Equal(t, name+": whether it failed, is reported as unknown, and is remembered",
-				[]bool{err != nil, client.CodeOf(err) == client.OutcomeUnknown, s.client.Doubts() == 1}, []bool{c.failed, c.inDoubt, c.inDoubt})
+				[]bool{err != nil, client.CodeOf(err) == client.OutcomeUnknown, s.client.OpenCommits() == 1}, []bool{c.failed, c.inDoubt, c.inDoubt})
 		})
 	}
 }

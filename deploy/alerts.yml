@@ -139,11 +139,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.partner }} lacks the latest snapshot of {{ $labels.schedule }}, and half of its time has gone."}
 
+      # It has no "for", since the last tenth of a frequent schedule is short.
       - alert: TidemarkCopyUnfinished
         expr: >-
           max by (job, schedule, partner) (tidemark_cluster_partner_copy{state!="delivered"})
           and on (job, schedule) min by (job, schedule) (tidemark_cluster_schedule_elapsed_ratio) > 0.9
-        for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.partner }} has no verified copy of the latest snapshot of {{ $labels.schedule }}, and its time is nearly or wholly gone."}
 

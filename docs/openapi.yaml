@@ -2146,6 +2146,10 @@ components:
         drops: {$ref: "#/components/schemas/Drops"}
         signing_key: {type: string, format: byte, description: The seed of the Ed25519 key that signs manifests. Whoever has it can forge one.}
         schedules: {type: array, items: {type: object, description: As the request that creates a schedule.}}
+        withheld:
+          type: array
+          description: The grants that name a column or table from after their source's position. The keys lack those columns if partly is set, and otherwise the whole grant. A restore ignores this.
+          items: {type: object, required: [key, grant], properties: {key: {type: string}, grant: {$ref: "#/components/schemas/Grant"}, partly: {type: boolean}}}
         keys:
           type: array
           items:

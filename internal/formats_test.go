@@ -32,6 +32,28 @@ var (
 // export.TestAnEarlierReleaseFetchesWholePieces checks that.
 var retired = []string{"format/delta.Outline", "format/delta.Question"}
 
+// renamed has the present names of released structs, by their folders and former names. A struct's name is in no encoding.
+var renamed = map[string]string{
+	"cluster/meta.DoubtPart": "TermUncertainty",
+	"cluster/meta.Doubt":     "ClockUncertainty",
+	"server/ingest.Part":     "UploadHeader",
+	"export/piece.Part":      "PartRequest",
+	"cluster/meta.Part":      "ExportPart",
+}
+
+// withPresentNames rewrites a line of a released format. The names of fields, which stand in brackets, stay as they are.
+func withPresentNames(line string) string {
+	for former, present := range renamed {
+		dir, name, _ := strings.Cut(former, ".")
+		qualifier := filepath.Base(dir) + `\.`
+		if strings.HasPrefix(line, dir+".") {
+			qualifier += `|\] [*\[\]]*`
+		}
+		line = regexp.MustCompile(`(`+qualifier+`)`+name+`\b`).ReplaceAllString(line, "${1}"+present)
+	}
+	return line
+}
+
 // encodedStructs returns the fields of each struct that has a generated codec, and of the descriptor, by its folder and name.
 func encodedStructs() map[string][]*ast.Field {
 	all := map[string][]*ast.Field{}
@@ -98,7 +120,7 @@ func TestAFieldThatIsAddedToAReleasedFormatNamesItsVersion(t *testing.T) {
 			t.Errorf("version %d is released, so its formats must be on record, as docs/versions.md says: %v", version, err)
 		}
 		for line := range strings.Lines(string(frozen)) {
-			name, want, _ := strings.Cut(strings.TrimSuffix(line, "\n"), ": ")
+			name, want, _ := strings.Cut(withPresentNames(strings.TrimSuffix(line, "\n")), ": ")
 			if _, exists := structs[name]; !exists && slices.Contains(retired, name) {
 				continue
 			}

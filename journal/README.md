@@ -46,13 +46,16 @@ Some entries keep words that the code and the manual no longer use.
 | [common-mistakes](common-mistakes.md) | Mistakes that such systems are prone to, and the test against each | |
 | [simulation](simulation.md) | Running the protocols in virtual time, and the bugs that this found | |
 | [whole-nodes](whole-nodes.md) | Running real nodes in one process, on simulated machines | |
+| [names](names.md) | One name for each thing, and what stays for old programs | |
 | [intermittent-tests](intermittent-tests.md) | Finding tests that fail only on a busy machine, and their causes | |
 | [fault-runs](fault-runs.md) | Long runs of the fault suite, and one-off checks | |
+| [last-record](last-record.md) | The last recorded check of this release, and what it left unchecked | |
 | [versus-postgresql](versus-postgresql.md) | One node beside PostgreSQL | Its figures were taken with the worker. [one-machine](one-machine.md) has later ones. |
 | [one-machine](one-machine.md) | Nights on a single machine | |
 | [cost-of-what-changed](cost-of-what-changed.md) | The pin and the settlement night, against release 0.5 | Its settlement nights, by [passing-the-night](passing-the-night.md) |
 | [passing-the-night](passing-the-night.md) | Where the settlement night's time goes, and observers that make way for partners | Their putting work off, by [observing-effects](observing-effects.md) |
 | [saturated-tier](saturated-tier.md) | Why export nodes with too much to do all but stopped, and what a gigabyte of slices costs | |
+| [last-settlement](last-settlement.md) | The scans after a zone was lost, three more seeds, other shapes of table, and 64,000 ranges | |
 | [cost-of-the-fixes-after-0.4](cost-of-the-fixes-after-0.4.md) | What the fixes after release 0.4 cost a night | |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes after releases 0.2 and 0.3 cost a night | The reads that it measured, by [confirming-reads](confirming-reads.md) |
 | [scale](scale.md) | Hundreds of nodes, and tens of thousands of ranges | Its way of limiting a node's peers was replaced by [replica sets](replica-sets.md). |
@@ -142,6 +145,7 @@ Some entries keep words that the code and the manual no longer use.
 | [upgrade](upgrade.md) | Testing the upgrade with the released programs | Releases after 0.4 are [rolled out](rolling-upgrades.md) with no stop. |
 | [unknown-commands](unknown-commands.md) | Stopping at a command, or a field, of a later release | |
 | [rolling-upgrades](rolling-upgrades.md) | When a folder takes a new format, the gate on new fields, changing the secret, and cordons | |
+| [released-data](released-data.md) | The data of every release, the upgrade from 0.5 under load, and backups and copies beside faults | |
 | [identity](identity.md) | Which process is a node, and which cluster it belongs to | |
 | [peer-identity](peer-identity.md) | Telling who is at an address | Counted moves, and the vote on a lineage: see [identity](identity.md) |
 | [giving-up-a-copy](giving-up-a-copy.md) | When the cluster can spare a node's data | |
@@ -188,10 +192,12 @@ Some entries keep words that the code and the manual no longer use.
 | [patches](patches.md) | Storing a write as the cells that it changed | |
 | [blob-files](blob-files.md) | Keeping long rows out of compactions | **Blob files**, which were never released |
 | [apply-workers](apply-workers.md) | Why writes waited seconds on nodes with idle cores | |
+| [spare-threads](spare-threads.md) | Why a node that read from its disk fell behind with idle cores | |
 | [reading-ahead](reading-ahead.md) | Reading the cold rows of many writes at once | |
 | [write-buffer](write-buffer.md) | A buffer between each replica and the store | |
 | [row-cache](row-cache.md), [old-rows](old-rows.md) | Finding the row that a write replaces | **`fastcache`**, by [a ring](rows-in-place.md) |
 | [rows-in-place](rows-in-place.md) | Keeping a table that fits in the row cache, and what a miss costs | |
+| [second-chance](second-chance.md) | Which rows the cache keeps of a table that does not fit | |
 
 ## Old and damaged disks
 

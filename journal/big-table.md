@@ -4,7 +4,7 @@
 
 Every earlier night had a table of 15 GB at most, which is 300 times smaller than production's. We ran the largest that our machines' disks hold: 60 million rows of 1,667 bytes,
 on 16 storage nodes with 5 GB of memory and 18 GB of files each. It took six export nodes, because four had too little disk for a copy of the table and its cache.
-[The scale page](../docs/scale.md#what-earlier-releases-did) has the command and the figures.
+[The scale page](scale.md#what-earlier-releases-did) has the command and the figures.
 
 ## The first attempt failed before any export
 
@@ -108,3 +108,23 @@ This is arithmetic from that night's sizes and costs, under [the manual's assump
 
 The log holds 45 to 90 s of a node's writes at this rate. For a node that is away, its peers [keep more](../docs/failures.md#reboots-and-dead-nodes): up to 7 GB each for ten minutes.
 Uniform writes also keep every range awake. With 940 replicas and [the benchmark's load](../docs/scale.md#a-node-with-productions-counts), a node used about one core in all.
+
+## The extrapolation again
+
+This redoes the times above from [the wide night of `15483355`](where-the-time-goes.md#the-wide-night), and adds the second night. It is arithmetic. The table is sixty times that night's, so a copy is 5 TB of text and 1 TB on the wire.
+Memory, cleanup and rebuilding were not measured again. The files took 327 GB for four copies of 83 GB, which is the same 0.98 as before.
+
+| | Measured | At three billion rows |
+|---|---|--:|
+| Forty copies, as fast as possible | Each of six export nodes sent 387 MB/s over the longest wait. | 40 TB from 16 in 1.8 hours |
+| The export nodes' CPU | 10.7 cores for 288 s, or 0.93 s for each GB delivered | 52 core-hours |
+| A partner's CPU | 1.41 s a GB | 2 core-hours |
+| Keeping an export node's rows current | 0.19 cores for 6,250 rows a second | 0.3 cores, where it was 3.3 |
+| A storage node | 80% of four cores, a quarter of the machine being the tunnel and the kernel, and 1,200 disk reads a second | The same rates, with fifteen times the rows |
+| The second night's bytes | [17% of a whole copy](changed-cells.md#time). A day has 4.3 writes a row, which touch 99% of them. | 6.8 TB |
+| A partner's CPU in it | 2 µs for a row of 600 bytes | 4.6 core-hours, and reading its 5 TB |
+| The export nodes', if all share a base | Rendering is about 16 core-hours of the 52. Comparing takes 5 to 8 s a GB once, and 0.4 s for each further partner. | 45 to 49 core-hours |
+| If each has another base, or the replies have left the cache | 40 times 5 to 8 s a GB, and the rendering | 294 to 460 core-hours |
+
+The program had 1.8 cores of each export node's four, or 29 of sixteen nodes'. So the second night takes them 1.7 hours at best and 16 at worst, and **it saves the links and not the nodes.**
+Its costs are from one machine, with narrower rows, and from before comparing became about twice as cheap. Sending fewer bytes would also leave the program more of the machine. The second night has never run on separate machines.

@@ -150,6 +150,8 @@ With 4.5 million devices, which are 1.02 GB of CSV, `pull` at 200 Mbit/s compare
 The partners' process took 76.5 CPU seconds in each run: 19 copying, 3 clearing new memory, and about 7 on checksums and hashes. No other function took over 3. About five sixths of the cores were busy from 1 s to 4.2 s.
 The last 0.6 to 0.9 s had them nearly idle, while the last partners finished. So the aim needs far less of the client's CPU, or partners on machines of their own. A base that is mapped and not read would save two of the three copies, and was not built.
 
+Before the release, `c834fbaf` ran that night with two partners on four busy cores, with seeds 61 to 63. A whole copy took 90.7 MB, and one with a base 16.7, 16.7 and 16.9% of that. Its waits of 7.0 to 7.7 s say little on those cores.
+
 ## What is left
 
 - A slice is still always compared, for [the reason above](#history).

@@ -62,7 +62,7 @@ that its peer is silent. The one read of 2.1 s, with the oracle's node paused, d
 
 ## The rules at cluster version 6
 
-- **A node that fails or is slow is left for another,** after about 300 ms for a read, and is used again once it answers a probe. One that the cluster has marked as slow gets only the calls for ranges that it still leads, while another node is up. Time limits grow with the measured round trip. A download keeps what has arrived of a piece, and asks for the rest.
+- **A node that fails or serves nothing is left for another,** after about 300 ms for a read, and is used again once it answers a probe. A late call [stays with one that serves others](ending-an-overload.md#going-around-a-busy-leader). One that the cluster has marked as slow gets only the calls for ranges that it still leads, while another node is up. Time limits grow with the measured round trip. A download keeps what has arrived of a piece, and asks for the rest.
 - **After 429, 503 or [a proxy's own answer](../docs/proxies.md#a-proxys-own-answers), the client waits and retries.** It obeys `Retry-After` for up to 20 s, and follows no redirect. A proxy's 413, 414 or 431 gives `TooLarge`.
 - **An overload waits in the client.** Transactions and reads queue there once enough are under way, and one stuck range cannot take all the places. Waiting reads of one key share a later request. A transaction that runs out of time in the queue fails with `Busy`, unsent.
   One that is still waiting at its node when a fifth of its context's time is left, or 2 s if that is less, is withdrawn, so that it ends with its outcome or with `Busy`. That needs a stream, and a deadline at least a second away.

@@ -27,6 +27,25 @@ Every partner is missing just after the snapshot, and a schedule has no deadline
 So a gauge gives the part that has gone of the time until the lease ends or the next snapshot is due. A partner that is missing at half raises a ticket.
 One that is not delivered at nine tenths raises a page, which also catches one that swings between pulling and failed.
 
+## An independent check
+
+A model-run check, independent of the code's author, took two nights a minute apart on the packaged build, with twelve partners, Chromium and Prometheus 2.42. One storage node of three was dead for most of the second night.
+
+| The partner | The status page and the metric | Alerts |
+|---|---|---|
+| Never came, came only the night before, or pulled without the snapshot | Missing, not begun | Both |
+| Failed its first table, and took its second | Missing, with one table failed and one delivered | Both |
+| Had its export cancelled, or ended it after a failed check | Missing, failed | Both |
+| Kept downloading the same first fifth | Pulling, and repeating | `CopyUnfinished`, and `CopyMissing` once its lease had ended |
+| Kept making new exports | Pulling and missing by turns | `CopyUnfinished`; `CopyMissing` came and went |
+| Finished | Delivered | None |
+
+`tidemark exports` still showed a cancelled export as `released`, like a good one, and now has a column for the copy.
+`CopyUnfinished` had `for: 2m`. So with the default lease it could never fire for a schedule of 20 minutes or less, whose last tenth is no longer than that. It now has none, and `deploy/alerts_test.yml` fails with the old rule.
+`promtool` then ran all 25 rules on the series of two real scrapes, in 30 cases. None fired while the figures were sound, and each fired once those that it watches were altered.
+
+A link that dropped after every 700 kB made good copies send 1.2 to 1.8 times their size, with a killed run among them, so those pass for repeating before they end.
+
 ## The cost
 
 Nothing is stored. Each answer reads the deliveries, 500 at a time, back to the oldest of the schedules' latest times, and one page more. A night of 600 partners with two tables is three pages, and one answer for it took 14 ms through the Go client on a crowded machine.

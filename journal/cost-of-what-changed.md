@@ -124,3 +124,70 @@ Two control nights, declared after those, ran on another such guest with `--cont
 
 **The default mix misses the gates with no pin at all.** Its reads drift up while patches settle in more levels, so after this warm-up the nights cannot separate the pin's cost from the drift.
 **With whole rows the control is flat, so there the pin and its downloads probably do cost the 1.4 to 1.5 times.** Each is one night. The next should warm up for several minutes, and record each window's compactions and reads of files.
+
+## Pinned nights after a longer warm-up
+
+Six nights are declared, in the order of their seeds: 9601, 9603 and 9605 in the default mix, and 9602, 9604 and 9606 with `--mix update=100`. The nodes' code is that of `05bb1002`.
+They run in pairs, each pair on a fresh guest. If a pair shows a cause that we then remove, the rest do not run, and we declare new ones.
+
+    scripts/pin-night ./tidemark --seed 9601 --warmup 150 --baseline 90 --hold 120 --after 20 --download -- --partners 4
+
+After the first pair we declared two more, 9607 in the default mix and 9608 with whole rows, and ran the remaining six in threes.
+
+Every answer was right, and the host took at most 0.1% of the CPU. Pairs are the baseline and the night, but for the work, whose second figure covers only the hold. The downloads took 10 to 13 s, and the cleanup under 4.
+
+| Mix | Seed | Read p99, ms | Ratios: night, 30 s, 5 s | Worst 5 s, over the whole baseline | Second baseline's, ms | Write p99, ms | Store KB | CPU µs | Verdict |
+|---|--:|---|---|--:|--:|---|---|---|---|
+| Default | 9601 | 3.0, 3.4 | 1.12, 1.25, 1.35 | 1.77 | 3.1 | 12, 13 | 0.47, 1.09 | 366, 387 | Passed |
+| Whole rows | 9602 | 14.5, 9.7 | 0.67, 0.86, 0.41 | 1.51 | 9.5 | 93, 47 | 13.4, 13.3 | 534, 549 | Void |
+| Default | 9603 | 4.0, 4.0 | 1.00, 1.18, 0.90 | 1.42 | 4.9 | 14, 14 | 0.47, 1.04 | 397, 405 | Void |
+| Whole rows | 9604 | 7.8, 9.3 | 1.19, 1.46, **5.12** | 6.14 | 7.1 | 35, 41 | 13.9, 13.9 | 556, 559 | Failed |
+| Default | 9605 | 2.9, 5.0 | **1.71, 2.04, 1.66** | 2.31 | 3.1 | 12, 13 | 0.48, 1.05 | 376, 393 | Failed |
+| Whole rows | 9606 | 14.9, 27.3 | **1.83, 2.46, 2.08** | 3.33 | 18.2 | 66, 129 | 10.5, 11.8 | 581, 597 | Void |
+| Default | 9607 | 6.2, 5.3 | 0.86, 1.00, 0.90 | 1.31 | 5.5 | 23, 20 | 0.49, 1.05 | 451, 441 | Void |
+| Whole rows | 9608 | 8.1, 8.4 | 1.04, 1.35, 1.48 | 1.87 | 7.1 | 38, 35 | 14.3, 12.9 | 548, 549 | Passed |
+
+**Two nights of eight passed, one in each mix, so the promise is not proved.** Two failed, and four were void for an uneven baseline. One of those four also missed the gates of reads and of writes.
+No baseline was even enough for the gate `peak` to apply. The baselines of 90 s and 20 s are shorter than the method asks. We changed no code between the nights.
+
+### What moves read p99
+
+For the last three nights, a sampler on a spare core read the nodes' metrics and the kernel's counters every 1.5 s. Small probes on three sets of cores slept for 2 ms, and then timed a fixed loop.
+We ranked every signal against read p99 over the windows of 5 s. Each cell has the rank correlation, and then the means in the quickest and in the slowest quarter of the windows.
+
+| | Default, 9607 | Whole rows, 9606 | Whole rows, 9608 |
+|---|---|---|---|
+| Read p99, ms | 3.2 to 7.8 | 8.9 to 29.8 | 5.6 to 9.9 |
+| Storage nodes' threads that wait for a core | 0.82: 3.5 to 5.0 | 0.96: 10.6 to 18.8 | 0.87: 7.4 to 11.4 |
+| Their busy cores, of 12 | 0.80: 6.9 to 8.4 | 0.90: 10.0 to 10.9 | 0.75: 9.4 to 10.1 |
+| The fixed loop on their cores, µs | 0.84: 18 to 28 | Not kept | Not kept |
+| That loop on cores with no other work, µs | 0.50: 14 to 17 | 0.33: 16 to 19 | 0.43: 14 to 17 |
+| A read of the disk, ms | 0.55: 0.10 to 0.13 | 0.75: 0.35 to 0.82 | 0.73: 0.25 to 0.40 |
+| Collections a second, on all three | 0.00: 7.1 to 7.0 | 0.71: 9.4 to 12.2 | 0.14: 9.8 to 10.3 |
+
+- **In the default mix, read p99 followed the speed of the cores.** Under the same load, a fixed loop took half as long again in the slow windows, and the nodes needed a fifth more CPU. The worst window, of 12.4 ms, came in the warm-up.
+  So stolen time near zero does not show a quiet host, as we had assumed. We take the cause to be other guests on the same physical cores, which we cannot see.
+- **The failure of seed 9605 looks the same, but had no probes.** Read p99 stood at 5 to 6 ms for 55 s in the middle of the hold, and fell again while the pin was still held. The disk's reads stayed at 0.1 ms, and the store wrote what it did with seed 9603.
+- **Whole rows leave too few cores to spare.** Compactions write 200 to 300 MB a second with or without a pin, and reads queue for a core. The disk varies too: in the baseline of seed 9602, its reads went from 0.3 to 1.4 ms while the nodes wrote less.
+  On cores that full, the pin's few percent of CPU may well matter. These are correlations, and do not separate it from the host.
+- **One spike is not explained, and may be ours.** In three of the four nights with whole rows, the worst window was the hold's last, just before the downloads: 22, 48 and 50 ms. It alone failed seed 9604.
+  With seed 9606, only the kernel's compaction of memory stood out in that window. We found no timer that falls due then. The next night should trace the nodes there.
+
+| The other targets | Target | Measured |
+|---|--:|---|
+| Read p99 under a pin, over the whole night | 1.1 | 0.67 to **1.83**, with a median of 1.08 |
+| Read p99 without a pin, against release 0.5's | 0.45 | **0.55 to 1.2**, from 2.9 to 6.2 ms here and its 5.1 to 5.4 on another guest. The quick windows of 2.5 to 3 ms would still miss. |
+| What a pin adds to the writing, with whole rows | 8% | −1, 0, **12** and −10%. Compactions seem to set that rate, so they may have put some work off. |
+
+### The store's writing, once steady
+
+A warm-up of 150 s writes each row only 0.6 times. So one node, with no memory cgroup and 200 reads a second, took the default mix for 25 minutes before a pin of 5. It had three cores of a busy guest, so only its bytes count.
+
+    scripts/pin-night ./tidemark --nodes 1 --seed 9611 --reads 200 --warmup 1200 --baseline 300 --hold 300 --after 30 --cgroup-mib 0 --cpus 16-18/16-18/16-18/16-18
+
+| Minutes | 0 to 5 | 5 to 10 | 10 to 15 | 15 to 20 | 20 to 25 | 25 to 30, pinned |
+|---|--:|--:|--:|--:|--:|--:|
+| Store KB for a row write | 0.43 | 0.69 | 0.77 | 0.79 | 0.84 | 1.29 |
+
+So the writing all but levels off after about two writes a row, and **the target of 1.5 KB under a pin is met** in this one run. After 235 s of the pin, history's files had 78 MB, or 55 bytes for each row write.
+By [the arithmetic for production's night](undo-records.md#productions-night) that is 8.4 GB on a node, where the target is 20.

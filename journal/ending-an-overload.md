@@ -115,6 +115,40 @@ Six nodes on two cores, with `--clients 3 --rows 50000 --reads 2700 --writes 130
 In that one, every hot transaction that began during the stall committed within 7.1 s. Those that failed began afterwards, and 13,842 reads were refused as unavailable. So it was a second collapse, and not the backlog's own deadlines.
 We did not keep its logs. In the good run a node was marked as slow 5 s after the stall, and moving leaders at that moment is our first suspect. No fix was tried, and no test fails reliably.
 
+## Going around a busy leader
+
+On [16 machines near their capacity](where-the-time-goes.md#the-builds-or-the-hosts), all nodes were restarted under load. Reads then failed for 25 to 60 s, with a median of up to 9 s, and nine writes in ten failed with them. Writes began to recover only once reads had.
+The machines' samples showed work that nobody used. In the restart that we set out node by node, the leading nodes sent and received up to 52,000 packets a second, against 11,000 to 24,000 a minute later, with the same CPU and no more reads of the disk. The logs named only three or four leaders as the cause of delays.
+
+**The model.** With all nodes on shared cores, counters showed little but the backlog itself, and our first change gained nothing: 8,617 reads and 7,885 transactions failed with it, and 5,830 and 6,187 without. There, no node is worse off than another.
+So we put four nodes on one core and three on two others, with marks for slowness turned off in a throwaway build, as if they had run out. Then `bench --dev 7 --node-procs 1 --clients 2 --width 1667 --rows 100000 --ranges 140 --reads 7000 --writes 3200` killed all for 3 s, on a tmpfs.
+
+**The cause** was that lateness was taken for failure, at both hops.
+
+1. A call that found no room on its leader's stream went to another node after 300 ms. So did a late read, while the budget for repeats was ample. A repeat for want of room earned two more when it was served, so the budget did not stop that.
+2. The other node passed it to the same leader, and it kept a place on that node's stream meanwhile. So that node's own calls found no room, and went round too.
+3. Once such a read was 0.5 s late, it asked the leader's followers every 25 ms or so whether they led. For 6 s, nodes sent each other 3,600 to 4,200 such questions a second, and 2,300 to 4,600 reads, when clients offered 5,000.
+
+**The rule: nobody goes around a leader that is serving others.** The client's call waits for it, unless the routes name another leader or `RetryFor` has passed. A node's late read asks the followers once in 0.5 s. A node that has served nothing for 300 ms is left as before.
+A waiting call joins its line anew each 300 ms. In a standing line that kept its order, every call would be sent just before its deadline.
+
+| Three runs in turns, of 27,000 transactions and 266,000 reads | Transactions that failed | Reads that failed |
+|---|--:|--:|
+| Before | 4,470, 2,969, 2,104 | 13,683, 6,940, 3,452 |
+| The client's half alone | 3,256, 2,683, **2,203** | 8,890, 6,297, **3,731** |
+| Both | 2,257, 1,229, 1,144 | 5,249, 2,237, **3,482** |
+
+The host's speed changed from run to run, and the load's one core was full during the outage. With 6,000 reads, 4,200 row writes and an outage of 2 s, one run each failed 3,520, 946 and **2,482** transactions, and 1,053, 762 and **1,807** reads. The last had the slowest baseline.
+So about half as many fail, but the runs do not separate the two halves well. The model always recovered within 30 s, so it does not show that the minute on machines is gone.
+
+The counts are plainer. In `client.TestABusyLeadersCallsDoNotGoThroughOtherNodes`, 4,000 reads at twice a leader's capacity were sent 12,233 times, and now about 4,270. In `route.TestALateReadSeldomAsksAroundALeaderThatServesOthers`, a read that is 2 s late asked 22 times, and now at most 4.
+
+**Cost.** A read that is sent just before its node hangs can take 600 ms to leave it, and not 300. In the fault suite's change of the secret and its rolling upgrade, the longest write took 1.00 and 0.57 s, against 0.41 and 0.37 s before. Those are single runs on a busy host.
+
+**Slow marks were not changed.** On those machines, about five of 16 nodes led nothing, and three of them were half idle or more while the rest refused writes. We weighed a probation that is one step shorter for each other slow node.
+But one of the three, which led again for a while after a restart, had syncs of over a second and held writes up. So its mark was right, and we have no model that could tell a gain from flapping.
+That also showed that a marked node can win elections when all restart. It then led for most of a minute.
+
 ## The rules at cluster version 6
 
 A transaction that is sent to the same node again keeps its age, so a client that keeps asking is served in the end. It is also as old as its `Tidemark-Sent`, which the Go client does not renew during a stall. While transactions come over 2 s late, a node refuses only those that do not fit or have waited for 2 s.

@@ -370,7 +370,7 @@ In eight returns, an export node was within 1.5 s of its voters after 3 to 8 s. 
 Three runs were flagged.
 
 - **The one 503** came 0.2 s after the meta group began a new term, as it does when it finds an old disk. The checker allows 8 s for recovery, and had counted those from the taking of the image. It now counts from the old disk's return.
-- **The 33 failed tries** came 8 to 11 s after a node was told to stop, under the race detector, on badly crowded cores. They were not traced. A second run under the race detector, with another mix, had none. Neither found a race.
+- **The 33 failed tries** came 8 to 11 s after a node was told to stop, under the race detector, on badly crowded cores. [Those cores were the cause](last-record.md#does-an-orderly-stop-fail-requests). A second run under the race detector, with another mix, had none. Neither found a race.
 - **The 34 answers** came before the upgrade was finished. Release 0.5 has no `delete-rows`, and the changelog says that a replacement then needs `discard_writes`. The checker learned both.
 
 The checker caught all 55 kinds of lie that were planted in its records. Two builds had planted faults too: their observers left out one adopted row in 307, or about one other record in 31.

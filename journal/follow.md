@@ -15,6 +15,7 @@ It says nothing of a column that is added with a default, of `ALTER TYPE ... USI
 2. **What the stream leaves out is read from the tables.** That is a whole table, a partition or one row. Such rows are *ahead* of the stream. The cluster is told how far before they are written, and applying the stream up to there makes every row exact.
 3. **A crash is the same case.** After a kill within a split, any row may be ahead up to the split's reach. So is any row of a copy that was resumed from a second snapshot. There is one way to recover, which is a new session from what the cluster has stored.
 4. **The slot is confirmed only up to a stored position.** So a slot that is further on was advanced or made again. That is checked after the stream has started, when nobody else can move it.
+5. **The log has a mark of the follower's after all that it has taken.** A log that lacks it [is another](bugs/follow-unseen.md#a-server-that-was-put-back), whatever its identifier and timeline say.
 
 A follower that keeps up commits up to 10,000 rows together with their position. Otherwise it splits, reduces up to 120,000 changes to one write for each key, sorts those, and sends them in 16 transactions of 1,000 at a time. It holds about three such batches, whatever a transaction's size.
 
@@ -39,7 +40,7 @@ It was written after the first draft, which it passed.
 
 ## Wrong guesses
 
-- **That a new file may be explained later.** `TRUNCATE`, `VACUUM FULL` and a spell as an unlogged table look alike in the catalog. The first draft went on declaring positions until the stream had failed to show a `TRUNCATE`, and a test exported rows without an unlogged update. Now nothing is whole meanwhile, except at a schedule's time. A table that the publication names cannot be unlogged, and needs none of this.
+- **That a new file may be explained later.** `TRUNCATE`, `VACUUM FULL` and a spell as an unlogged table look alike in the catalog. The first draft went on declaring positions until the stream had failed to show a `TRUNCATE`, and a test exported rows without an unlogged update. The second waited for the `TRUNCATE`, which [proved too little](bugs/follow-unseen.md#a-spell-as-an-unlogged-table). A table that the publication names cannot be unlogged, and needs none of this.
 - **That every row is ahead once one is.** Then each changed key had to be read from PostgreSQL, and each read put the reach off again. At about 15,000 changes of keys a second the source was not whole once in 40 s. `changes.Ahead` now keeps the keys that were read. At under 4,000 a second the fault hid, since a batch soon came without any.
 - **That every `TRUNCATE` can be a fresh copy.** That is simpler, but a copy skips the scheduled times that it passes, and nightly jobs truncate at just those times.
 - **That pausing after a short read would spare both sides wake-ups.** On 600,000 rows the reader alone took 3.7, 3.7 and 3.6 s, and with a pause of 200 µs 4.7, 4.0 and 4.1 s. `pg_recvlogical` took 3.6, 3.8 and 3.8 s.
@@ -69,16 +70,50 @@ With PostgreSQL, its writers, the follower and three nodes all on four cores of 
 `TestEveryExportEqualsTheSourceThroughKills -rows 1000000 -rounds 1` was run on the first build, and again on the last. It kills the follower during its copy, and then, each during a transaction of a million rows, kills it, hangs it beside a second, and kills a node, PostgreSQL, and both with all nodes.
 All 456 exports at 21 positions, and then all 486 at 28, equalled a replay of `test_decoding`'s output that shares no code with the follower.
 
+## Under pgbench, and on other releases
+
+    TIDEMARK_LONG_TESTS=1 go test ./internal/rigs/following -run UnderPgbench -timeout 20m -args -pgbench 1000 -rows 1000000 -rounds 1
+
+That has the same faults under `pgbench` itself, at scale 10 and a rate of 1,000 transactions a second, which the large ones and the crashes hold up. Its history table is given a key. Each fault comes during an update, an insert, or a deletion and insertion, of a million rows.
+PostgreSQL is stopped in its immediate mode and does not sync, so no run has lost its page cache. These runs followed [the last fixes](bugs/follow-unseen.md), with everything on four cores of a busy machine. Every export equalled the replay.
+
+| PostgreSQL | Seed | Transactions | Exports | Positions | The package's other tests |
+|---|--:|--:|--:|--:|---|
+| 18.6 | 1 | 206,000 | 576 | 33 | All pass. |
+| 15.18 | 3 | 224,000 | 632 | 32 | All pass. |
+| 15.2 | 2 | 225,000 | 608 | 40 | One cannot be set up, since that build lacks an ICU collation. |
+| 15.1 | 2 | 237,000 | 564 | 33 | The same, and **with a list of columns the follower tried again for ever.** |
+
+Release 15.1 sends an old tuple with all of the table's columns, whatever the publication lists. Releases before 15.2 are now refused. Releases 16 and 17 have not been run.
+
+On 18.6, two more trials ran once and were not kept. In one, 175 crashes of PostgreSQL or kills of the follower, with the server busy, idle or writing other tables, never made it take the log for another.
+In the other, 547 rounds of random attaching, detaching, truncating and moving of rows, two thirds of them with the follower down, each ended with equal rows.
+
+| On those four cores, seconds for a million rows | `pg_recvlogical`, 15.18 | Follower | `pg_recvlogical`, 18.6 | Follower |
+|---|--:|--:|--:|--:|
+| 250,000 of `pgbench`'s transactions | 5.5 | 8.9 | 5.2 | 8.9 |
+| 250,000 transfers | 6.3 | 13.3 | 6.0 | 13.3 |
+| One update | 6.5 | 16.3 | 6.5 | 17.1 |
+| One insert | 6.2 | 16.5 | 5.7 | 16.8 |
+
+**So on four cores the target is missed by 1.6 to 2.9 times,** in one run each. The build before the marks took 18.3 s for the insert, beside 6.2. The runs on 32 cores were not repeated.
+Here the cores are the limit. Once PostgreSQL had read the insert, the three nodes took 2.8 cores, the follower 0.35 and PostgreSQL 0.2. Nearly half of the follower's 5.2 s of CPU read and decode the stream, and a quarter encode its writes. So no change to the follower alone gains much, and none was made.
+
+| Lag at about 20,000 rows a second, in ms | Rows a second | Median | p99 | Worst |
+|---|--:|--:|--:|--:|
+| `pgbench`, 18.6 | 19,962 | 31 | 92 | 156 |
+| `pgbench` with 4 clients, which fell short of the rate: 15.18, 18.6 | 19,434, 16,583 | 22, 22 | 65, 47 | 172, 100 |
+| Transfers: 15.18, and 18.6 twice | 20,000 | 26, 24, 24 | 61, 51, 52 | 130, 96, 144 |
+| Transfers, 15.18, before the marks | 20,000 | 25 | 55 | 132 |
+
+The folders were in memory, so a mark's sync cost nothing. On a real disk each batch waits for one more.
+
 ## What it cannot see
 
-- A partition that is attached with rows and detached again between two looks, with no write to it. The positions in between lack its rows.
-- In a publication of all tables or of a schema, a spell as an unlogged table between two looks that a `TRUNCATE` follows, or that a schedule's time falls after before the follower has caught up.
-- [Some cases](bugs/follow-unseen.md#what-is-left) of a server that was put back from a copy of its disk, and of a new partition that was detached and attached again.
-
-`sources verify` finds whatever of that lasts.
+A partition that is attached with rows and leaves again between two looks, with no write to it. The positions in between lack its rows, and [no rule can see that](bugs/follow-unseen.md#what-no-rule-can-see).
 
 ## What it costs
 
 A fresh copy goes to the present, so the scheduled times that a follower had yet to reach get no snapshot. Dropping one old partition copies the whole table, since its rows can no longer be listed.
 A follower that starts again goes back to the last whole position. So one that was behind, on starved cores, with a fault every 5 s and a table copied afresh now and then, was not whole once in two minutes, and caught up when the faults ended.
-A snapshot waits for PostgreSQL's open transactions that have written. Only PostgreSQL 15 has been run.
+A snapshot waits for PostgreSQL's open transactions that have written.

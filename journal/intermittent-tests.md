@@ -98,12 +98,39 @@ We then repeated about 90 new or changed unit tests for 8 s each, and about 400 
 We ran the detector on the packages with concurrency, and on some tests of `follow`, backups, `sync` and whole nodes with executables that were built with it. It found one race, in a test, and none in the product.
 It also turns on Pebble's own checks, whose disk in memory spoils each buffer that it is given, as its interface allows. A load's draft summed its bytes after writing them, so every load failed there. It now sums them first. Real files never change the buffer.
 
-CI runs the detector on 31 packages whose tests take seconds under it, each of which first passed five times on crowded cores. Each has one thread, since Go 1.26 shares one race context among all the threads that fire a simulated clock's timers.
-The client, the API, exports, loads, ranges, replicas, the store and upkeep are left out: under the detector they ran out of our three to six minutes, or of a test's own patience. So only part of their tests has had it.
+CI runs the detector on 35 packages whose tests are quick under it, each of which first passed five or ten times on crowded cores. Each has one thread, since Go 1.26 shares one race context among all the threads that fire a simulated clock's timers.
+The API, exports, loads and upkeep are left out: under the detector they ran out of our three to six minutes, or of a test's own patience. So only part of their tests has had it.
+
+We later ran the quick tests of eight more packages to their ends, on one thread each, with three sharing two busy cores. None failed, and the detector found no race. One thread shows fewer orders than several would.
+
+| Package | Seconds | In CI |
+|---|--:|---|
+| `store/runs`, `raftlog`, `route`, `txn` | 1, 30, 47, 77 | Yes. Each then passed ten runs, with five processes on two cores. |
+| `client`, `ranges`, `replica`, `store` | 219, 324, 475, 1,221 | No, they are too slow. |
 
 CI used to test a build with cgo, whose store keeps its blocks outside Go's heap. Without cgo, nodes with a limit of 512 MiB peaked at 390 and 391 MiB in the two tests of that limit, and the worst flood took 951 MiB of the 1,216 that are allowed.
 
 ## The quick tests
 
 The 34 slowest packages of a plain `go test` took about 810 s of CPU on a crowded machine, without compiling. Fifteen searches and models, which we estimate at a third of that, now count as long tests.
-That leaves about five minutes on two cores by estimate, and the first compilation comes on top.
+We estimated that five minutes were left on two cores, and were wrong. So 77 more tests, which each took about 2 s or more, became long ones, among them the simulation's 64 seeds and most of the benchmark's nights.
+
+These are single runs of `go test -count=1 ./...` on two cores, with cgo, on a machine whose other 30 cores were busy.
+
+| Step | Seconds | CPU seconds |
+|---|--:|--:|
+| Compiling, vetting and linking from an empty build cache, with no test run | 526 | 1,035 |
+| Linking alone, which every run repeats | 73 | 141 |
+| Linking and testing, before | 462 | 726 |
+| Linking and testing, after | 320 | 536 |
+
+So the command takes under six minutes only once the packages are compiled. The first run takes about 13, of which no choice of tests would save the compiler's seven and a half.
+
+## A stop without its checkpoint
+
+Two tests of history's size failed in one run of CI, at a load of over 165 on 32 cores. They stop a node to have its history in files, and found none there, or all of it later.
+A stop gives its checkpoint 2 s, and this one's log ended with no flush, so the tests had assumed what a stop does not promise. A node now logs that it left without one, and the tests stop it again until it does not. Their limits are the same.
+
+The same minutes failed the fault suite's rolling upgrade and its change of the secret. Writes took up to 65 and 97 s, and the cluster did not heal in time, though no answer was wrong. Neither test was changed.
+We suspected [calls that stay with a busy leader](ending-an-overload.md), which were new. With folders in memory and a load of about 100, both tests passed with that change and without it. Their longest writes were 1.00 against 0.41 s, and 0.57 against 0.37 s, in one run each.
+So we infer that starved cores and a stalled disk were the cause, as in [the known issue](bugs/starved-suite.md). That load was not made again, and the next run of CI passed both.

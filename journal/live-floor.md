@@ -80,4 +80,4 @@ These are transactions of 1 to 8 rows on three synced replicas, and point reads,
 | An earlier build of release 0.4, on quieter machines | 4.6, **18** | **35**, 72 | 17.7 |
 
 The twelve machines are up to 75% busy, tunnels included. The limits are packets and syncs, which alone cost 7 to 11 cores.
-On one machine, the median read takes 0.6 ms, and the median write 6 ms. [Scale](../docs/scale.md#what-earlier-releases-did) has higher rates, and [overload](../docs/overload.md) says what happens beyond them.
+On one machine, the median read takes 0.6 ms, and the median write 6 ms. [Scale](scale.md#what-earlier-releases-did) has higher rates, and [overload](../docs/overload.md) says what happens beyond them.

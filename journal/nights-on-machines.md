@@ -226,7 +226,7 @@ A copy costs the nodes 0.6 to 0.9 s of CPU, and takes 119 MB on the wire. [The j
 
 With `2d55d9d` on one machine, the median read takes 0.6 ms, and the median write 6 ms.
 The median write takes 38 to 50 ms on 16 machines, and 50 to 61 on 12. The machines are up to 75% busy, tunnels included. The limits are packets and syncs, which [alone cost 7 to 11 cores](live-floor.md).
-Loading the 50 million rows takes 62 to 102 s. [Scale](../docs/scale.md#what-earlier-releases-did) has higher rates, and [operations](../docs/overload.md) says what happens beyond them.
+Loading the 50 million rows takes 62 to 102 s. [Scale](scale.md#what-earlier-releases-did) has higher rates, and [operations](../docs/overload.md) says what happens beyond them.
 
 ## The production night in brief
 

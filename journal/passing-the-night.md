@@ -124,4 +124,4 @@ The lag reached 4 s, the voters scanned nothing, no observer was seeded again, a
 
 ### Not run
 
-Nights without `--node-procs`, other shapes of table, a standing copy at its stalest, and [64,000 ranges](scale.md#pinning-and-sizing-64000-ranges).
+Nights without `--node-procs`, other shapes of table, a standing copy at its stalest, and [64,000 ranges](scale.md#pinning-and-sizing-64000-ranges). [A later entry](last-settlement.md) has all but the first.

@@ -20,7 +20,7 @@ Only the last was built.
 ## The design
 
 Once two of a replica's lookups in a row have taken 150 µs, eight goroutines read the next 256 rows of its batch. Each gives up after two quick lookups in a row, and all have ended when the batch has.
-They only warm the caches, so no command's effect can depend on them, and each node decides for itself. None of those figures was tuned.
+They only warm the caches, so no command's effect can depend on them, and each node decides for itself. None of those figures was tuned. A node whose cores are full [reads nothing ahead](spare-threads.md#the-design).
 
 ## What it gains
 

@@ -87,6 +87,12 @@ This was before successors joined at once, and before the store reclaimed delete
 
 Ranges, memory and disk are level from the 25th minute on, when the first idempotency records have expired. So are the pulls, but their noise could hide a small drift: the quickest took 0.5 s at first, and 0.9 s at the end.
 
+**A later try at that hour did not last.** At `05bb1002` the same load ran on one core, with no memory limit. For 33 minutes no call failed, the table without keys had 61 to 89 ranges, and its pull took 4.4 to 8.2 s with no trend. The other table's ranges peaked at 1,418, and then fell.
+**But a node's memory rose steadily, from about 220 MB to 1.2 GB,** while its heap stayed under 340 MB. Most of the rest was one mapping outside the heap, about the size of all rows that had been written. We take it for the row cache, which may fill its share of the machine. A node's folder grew to about 700 MB, nearly all of it the Raft log, which is within its usual size.
+
+Other work then took that core. The purges, at the governor's pace, fell behind the appends, some calls failed, and pulls took minutes. A second cluster with `--memory-limit 512MiB` was starved from its first minutes. Its nodes stayed under 300 MB for the 37 minutes that we recorded, but it shows nothing of the rest.
+The table of 12,700 ranges was measured again at `9cd2aa87`. It had four ranges 45 s after its rows were deleted, and three pulls then took 0.34, 0.22 and 0.22 s.
+
 ## What is left
 
 - A lone empty range between two that have rows stays, and so does one at each end of a table.

@@ -67,7 +67,7 @@ The later changes are aimed at that: with them and with adopted effects, `654464
 
 In the night of `6544645d` the survivors were 7 to 12% idle while slices lasted, and their program had 2.1 to 2.5 of the four cores. So the larger slices waited for cores, behind the smaller ones. Two things are still unexplained or open.
 
-- **The survivors sorted about 2.6 GB from scans after the kill.** Our guess is that files of the standing copy were missing for want of disk.
+- **The survivors sorted about 2.6 GB from scans after the kill.** Our guess was that files of the standing copy were missing for want of disk. [It was wrong](last-settlement.md#the-scans-after-the-kill).
 - **The node that returned never caught up.** It was past the voters' recorded effects, applied commands on half of its cores, and had observers seeded again after 250 s. We infer that its history is what failed the cleanup, at 69 s.
 
 ## On one machine

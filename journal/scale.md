@@ -181,4 +181,14 @@ When the cluster of 27,384 ranges was stopped and started again, under a load av
 
 In [runs before release 0.1](#runs-with-many-nodes-and-ranges), which sized no slice, 64 nodes met both with 20,000 ranges, and **missed both** with 80,000. With 20,000 ranges on 256 nodes, the busiest idle nodes **missed** the second. The meta leader is not held to it.
 
-With 8,000 ranges on 12 nodes that shared eight cores, a pin took 2.6 s, and sizing a slice 1.9 s more. The settlement night's 64,000 ranges [have not been run](#pinning-and-sizing-64000-ranges).
+With 8,000 ranges on 12 nodes that shared eight cores, a pin took 2.6 s, and sizing a slice 1.9 s more. The settlement night's 64,000 ranges [were run later](last-settlement.md#64000-ranges), and missed the target.
+
+## What earlier releases did
+
+Every copy was right, and both nights were **void** for latency. [The manual](../docs/performance.md) has the unreleased build's nights.
+
+| Run | Result |
+|---|---|
+| [Release 0.2](big-table.md#the-night-in-brief): 100 GB on 16 + 6 nodes, with one killed | 41 copies in 309 s |
+| [Release 0.4](nights-on-machines.md#the-production-night-in-brief): 51 GB on 64 + 16 nodes, at production's rate of writes | 40 copies in **66.8 s**; the target is 50 |
+| [From 4 nodes to 64](#runs-from-4-nodes-to-64) | Writes scaled to **54 to 60%** of linear, and exports without export nodes to **67%**; the target for writes is 80% |

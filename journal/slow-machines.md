@@ -119,6 +119,9 @@ With both fixes, the marks were 1.6 and 1.4 s apart in two runs, and neither nod
 `TestTwoStarvedNodesUnderLoadLeadNothingAfterTenSeconds` is marked for that. It depends on timing, and did not show the delay in its first two runs.
 The log also shows that a node's figures change about once a second, so two reviews in a row, half a second apart, can rest on the same ones.
 
+Five later runs of that test, on four cores of a busy host, did not show the delay either, so we had nothing to try a fix against, and made none. But on twelve machines, a second slow node went on delaying writes for 18 s after its mark, just after a zone had returned.
+We infer that its ranges had no fit successor, since one other voter was slow too and the third was still catching up. Handing over to the less slow of two slow nodes has not been tried.
+
 ## Load balancers and export nodes
 
 `/readyz` fails on a node that is slow, or whose links to the meta group's majority are down. The age of its last heartbeat would be simpler, but would fail every node at each election of the meta leader.

@@ -295,3 +295,126 @@ All 18.6 million answered reads were right, and no write was lost in the five re
 1. **The storage nodes have no slack at this load.** The hosts took 5% in the two nights that committed over 99.8%, and 13% or more in those that failed. The gates need a baseline's read p99 under 50 ms, which only the quietest machines gave. Reading rows from the store takes a quarter of the program's CPU, and the tunnel and the kernel a fifth of the machine.
 2. **The block cache's locks** may turn a full core into a queue. Pebble fixes the number of shards by the cores. Fewer lookups for each row, or a bound on the workers that are not waiting for the disk, have not been tried.
 3. **The export nodes are at 1.4 times the limit** on quiet hosts, and rendering is the rest.
+
+## Both builds on the same machines
+
+Every comparison with release 0.5 so far has had different machines for each build, and the hosts differ more than the builds may. How do the two compare on the same ones, in the settlement night and in the wide night?
+And does the export node that returns now catch up in time for the cleanup? One machine cannot say, since its nodes share a disk and a page cache, and its packets cost nothing.
+
+The settlement nights have seed 6302, as before. The wide nights have seed 6401, and the one with a long pin and a killed node has 6402.
+
+### The settlement night
+
+`05bb1002` ran first, and then release 0.5, once each, under the same bench. Each loaded its own table. The machines were not chosen.
+
+| | Release 0.5 | `05bb1002` |
+|---|--:|--:|
+| Partners in time, of 600 | **0** | **419** |
+| Of the near 38, the middle 266 and the far 296 | 0, 0, 0 | 8, 121, 290 |
+| Slices sized: half, 90%, the last, s | 157, 201, 260 | 6.3, 7.7, 11.6 |
+| Slices verified | 160, 204, 268 | 15, 41, 90 |
+| Whole copies verified | 297, and three were given up at 300 | 157, 159, 160 |
+| Transactions committed | **94.6%** | 99.99% |
+| Reads before the night: median and slowest 1%, ms | 53, 623 | 13, 80 |
+| Reads in it | 38, 1,040 | 17, 123 |
+| Transactions before the night | 610, refused | 74, 377 |
+| Transactions in it | 209, refused | 102, 3,244 |
+| CPU that the hosts took from storage nodes before the night, and with the zone dead | 12%, 6% | 5%, 4% |
+| Export nodes' cache at its peak, GB | 41 | 14 |
+| Loading, s | 40 | 66 |
+| Cleanup, s; the limit is 60 | 10 | 43 |
+
+| The two surviving export nodes, from 20 to 70 s | Release 0.5 | `05bb1002` |
+|---|--:|--:|
+| Computing | 37% | 49% |
+| System calls | 22% | 12% |
+| The tunnel and the kernel | 19% | 23% |
+| Awaiting the disk | 2% | 2% |
+| Taken by the host | 3% | 4% |
+| Idle | 17% | 10% |
+
+**The median slice came eleven times sooner, and the last copy about twice as soon. Both nights failed their deadlines.** The new build passed every other gate but those on latency, which its baseline made void.
+The hosts took more in the baseline of 0.5, which was also still compacting its load, so the figures before the night flatter the new build. Loading and cleanup are slower than they were.
+The returning export node did catch up. The survivors' cores are still the limit.
+
+### The wide night
+
+Release 0.5 ran first, and then `15483355`, once each, with `--baseline 180s --seed 6401`. Each loaded its own table. The bench for 0.5 was that of `05bb1002`, so the later night also has [a client that keeps late calls with a busy leader](bugs/backlog-after-stall.md).
+Bare TCP carried 2.93 GB/s between these machines just before the first night, which makes the limit 228 s. One export node sent half as much as the rest in that test, so the limit may be up to a tenth too long.
+
+| | Release 0.5 | `15483355` |
+|---|--:|--:|
+| The longest wait, s | 380 | **288** |
+| The night over the limit | 1.7 times | **1.3 times** |
+| The export exists: half, 90%, the last, s | 3.7, 3.8, 3.8 | 1.9, 1.9, 1.9 |
+| The first byte has come | 6.0, 6.1, 8.7 | 2.9, 3.5, 3.6 |
+| The copy is verified | 345, 379, 380 | 260, 285, 288 |
+| Transactions committed | **68%** | 99.9% |
+| Reads before the night: median and slowest 1%, ms | 53, 313 | 16, 75 |
+| Reads in it | 57, 313 | 18, 133 |
+| Transactions before the night | 672, refused | 98, 856 |
+| Transactions in it | 7,307, refused | 117, 5,439 |
+| What the stores grew by, GB | 33 | 7.8 |
+| CPU that the hosts took from storage nodes: the mean, and the worst node | 8%, 40% | 7%, 14% |
+| Verdict | **Failed** | Void |
+
+| Share of the cores' time in the night | Export nodes, 0.5 | `15483355` | Storage nodes, 0.5 | `15483355` |
+|---|--:|--:|--:|--:|
+| Computing | 28% | 30% | 28% | 33% |
+| System calls | 17% | 19% | 16% | 15% |
+| The tunnel and the kernel | 24% | 30% | 25% | 25% |
+| Awaiting the disk | 1% | 1% | 2% | 1% |
+| Taken by the host | 10% | 14% | 9% | 7% |
+| Idle | 19% | 7% | 19% | 18% |
+
+**Release 0.5 cannot carry this live load at all, and the new build just can.** The former refused writes in every window, before any export too. It had the worse single machine, which may explain a part of that.
+Every copy and read was right in both, and no write was lost.
+
+The new build's night is void, since its baseline's read p99 was over 50 ms. For the first 110 s of the downloads, read p99 was 46 to 98 ms in each window, as it had been before them, and the hosts took at most 10% of any storage node.
+Then they took 34%, 18%, 15% and 14% of four, leaders moved to the others, and the slow windows began. So the night's 1.78 times cannot be blamed on the exports or cleared of them.
+The last 30 s of the wait were again the partners' own: hosts took a third of one of their machines.
+
+### A long pin and a killed node
+
+Does the last build keep every promise in one night, with a write for each row and a node killed? That takes the same machines for half an hour. We will start 40 machines of 4 cores, and give the storage nodes the 16 that do most in 15 s of spinning.
+
+`91b4a9d2` ran once, with `--warmup 100s --baseline 180s --seed 6402 --slow 1335s --expect-losses 1`. A storage node was killed 109 s into the night, and started again 20 s later. Bare TCP carried 2.80 GB/s, which makes the limit 239 s.
+
+**Every promise but that on latency was kept, as in the first such night.** All 41 copies were right, through 410 dropped links, and so were 54 million reads. No write was lost, 99.9% of the transactions committed, and the cleanup took 2.7 s. History peaked at 21 GB in all nodes together.
+
+| Phase, in seconds from the request | Half of the partners | 90% | The last but the slow one |
+|---|--:|--:|--:|
+| The export exists | 2.8 | 2.8 | 2.8 |
+| The first byte has come | 4.3 | 4.4 | 4.4 |
+| The copy is verified | 281 | 295 | **298**, or 1.25 times the limit |
+
+| Share of the cores' time while the forty downloaded | Export nodes | Storage nodes | Partners |
+|---|--:|--:|--:|
+| Computing | 26% | 29% | 21% |
+| System calls | 19% | 13% | 5% |
+| The tunnel and the kernel | 27% | 25% | 17% |
+| Awaiting the disk | 1% | 2% | 0% |
+| Taken by the host | 18% | 11% | 18% |
+| Idle | 9% | 20% | 40% |
+
+| Median and slowest 1%, ms | Before the night | In it | After it, the slowest 1% |
+|---|--:|--:|--:|
+| Point read | 14, 94 | 18, **150** | 123 |
+| Transaction | 100, 397 | 129, **3,768** | 700 |
+
+The night is **void**, since the baseline's read p99 was over 50 ms. Its ratio for reads was 1.59 over the night, and 5.5 in the worst 30 s.
+**Choosing the machines failed again:** the hosts took at most 4% of these sixteen in the spinning, and five minutes later 12% in the mean and 49% of one.
+
+| Seconds into the night | Read p99 of the 5 s windows, ms | The hosts' share of storage nodes: the mean, and the worst |
+|---|--:|--:|
+| 365 to 435, with writes refused | 180 to 1,262 | 16%, 41% |
+| 650 to 740 | 59 to 108 | 12%, 59% |
+| 840 to 990, with writes refused | 123 to 569 | 14%, 54% |
+| 1,230 to 1,300 | 51 to 175 | 7%, 14% |
+
+Reads were as quick near the end of the pin as before it, so the history does not slow them. The worst stretches had the highest mean theft, and only one slow partner was downloading in them. That points to the hosts, but a night with no pin was not run beside it.
+
+### What stands in the way now
+
+1. **No baseline on these machines has been both quick and even, in eight nights.** The program needs 1.8 of a storage node's four cores and the tunnel and the kernel one more, so a stolen core leaves no slack. [Spare threads](spare-threads.md) raised what a node can carry, but its CPU for each request fell by only about 2%.
+2. **The wait is 1.25 to 1.3 times the network's limit,** and the export nodes have under a tenth of their cores idle. System calls and the tunnel take nearly half of them, and the hosts a sixth.

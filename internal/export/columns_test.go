@@ -23,6 +23,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 func (l *liveTable) newColumnsPartner() *partner {
@@ -112,6 +113,7 @@ func askForColumns(t *testing.T, e client.Export, has string, end ...string) (st
 }
 
 func TestColumnsGoOnFromAnyByte(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for name, between := range map[string]func(*export.Service){
 		"from the file":  func(*export.Service) {},
 		"from memory":    (*export.Service).CoolCache,

@@ -18,6 +18,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
@@ -70,6 +71,7 @@ func (n *secondNight) withBase() client.DownloadOptions {
 }
 
 func TestASecondNightSendsWhatChanged(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for i, tc := range []struct{ changed, most float64 }{{0, 0.01}, {0.01, 0.03}, {0.1, 0.16}, {0.4, 0.6}, {1, 1.01}} {
 		t.Run(fmt.Sprint(tc.changed), func(t *testing.T) {
 			t.Parallel()

@@ -410,6 +410,7 @@ func TestIndexStaysOffTheNetwork(t *testing.T) {
 }
 
 func TestStacksAreBounded(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for name, tc := range map[string]struct{ instants, writes int }{"in depth": {patch.MaxPatches + 5, 1}, "in length": {12, 100}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

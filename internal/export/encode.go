@@ -2,7 +2,6 @@ package export
 
 import (
 	"context"
-	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/pace"
+	"github.com/quarrytide/tidemark/internal/system/threads"
 )
 
 // Once the rows of an export with an encoder are measured, one node leads the making of its parts, and lists them in the meta group as they come.
@@ -54,23 +54,23 @@ func (s *Service) encode(ctx context.Context, job *preparing) error {
 	if err != nil {
 		return err
 	}
-	describe := func(ctx context.Context, rows base.Extent) (p meta.Part, err error) {
+	describe := func(ctx context.Context, rows base.Extent) (p meta.ExportPart, err error) {
 		p.Extent = rows
 		err = s.persist(ctx, job, func(round int) error {
-			made, err := s.supplier.Describe(ctx, f.partRequest(&meta.Part{Extent: rows}, 0, round))
+			made, err := s.supplier.Describe(ctx, f.partRequest(&meta.ExportPart{Extent: rows}, 0, round))
 			p.First, p.Last, p.Bytes, p.SHA256 = made.First, made.Last, made.Bytes, made.SHA256
 			return err
 		})
 		return p, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	made, done, count := make(chan meta.Part, meta.MaxReportedParts-1), listed, listed+len(planned)
+	made, done, count := make(chan meta.ExportPart, meta.MaxReportedParts-1), listed, listed+len(planned)
 	group.Go(func() error { return s.listParts(ctx, job.PartsID, listed, made) })
 	group.Go(func() error {
 		defer close(made)
 		// Requests that go out together are answered in any order. So the window opens gradually, and clients can begin with the first parts.
-		window := func() int { return min(int(job.window.Load()), runtime.GOMAXPROCS(0)-1+2*(done-listed)) }
-		return pace.InOrder(ctx, planned, window, describe, func(p meta.Part) error {
+		window := func() int { return min(int(job.window.Load()), threads.Cores()-1+2*(done-listed)) }
+		return pace.InOrder(ctx, planned, window, describe, func(p meta.ExportPart) error {
 			p.Offset, offset, done = offset, offset+p.Bytes, done+1
 			job.noteDone(done, count)
 			select {
@@ -84,7 +84,7 @@ func (s *Service) encode(ctx context.Context, job *preparing) error {
 }
 
 // listParts reports parts to the meta group. Each report has all that were made during the one before.
-func (s *Service) listParts(ctx context.Context, of meta.PartsID, from int, made <-chan meta.Part) error {
+func (s *Service) listParts(ctx context.Context, of meta.PartsID, from int, made <-chan meta.ExportPart) error {
 	for first := range made {
 		report := &meta.PartsReport{Of: of, From: from, Parts: meta.Parts{first}}
 		for range len(made) {

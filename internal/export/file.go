@@ -56,7 +56,7 @@ type Piece struct {
 type filePiece struct {
 	base.Extent
 	start, end int64
-	part       *meta.Part // if it is a chunk of one
+	part       *meta.ExportPart // if it is a chunk of one
 }
 
 func (p filePiece) isHeader() bool { return p.Totals.Rows == 0 && p.part == nil }

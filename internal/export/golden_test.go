@@ -51,7 +51,7 @@ func TestEncodersMakeTheBytesThatTheirNumbersStandFor(t *testing.T) {
 		}
 		for _, name := range []string{"parquet", "ndjson.zst", "csv.zst"} {
 			format, encoder, _ := base.ParseExportFormat(name)
-			req := piece.Request{TS: 7, Format: format, Span: base.TableSpan(1), Want: piece.Tally{Rows: totals.Rows}, Part: piece.Part{Encoder: encoder, Totals: totals, IsFirst: true}}
+			req := piece.Request{TS: 7, Format: format, Span: base.TableSpan(1), Want: piece.Tally{Rows: totals.Rows}, Part: piece.PartRequest{Encoder: encoder, Totals: totals, IsFirst: true}}
 			b := new(piece.Buffer)
 			made := must.Get(renderer.Encode(t.Context(), table, req, func(yield func(schema.Row) error) error {
 				for _, row := range rows {

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/piece"
 	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // giveUp begins a download, and hangs up once a node is in the middle of a scan for it. That node's governor stays shut.
@@ -67,6 +68,7 @@ func TestARenderingEndsWithTheLastExportThatNeedsIt(t *testing.T) {
 }
 
 func TestAPeerBehindASlowLinkHoldsUpNoDownload(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	const forGood = 1 << 40
 	for name, k := range map[string]struct {

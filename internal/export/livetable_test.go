@@ -316,7 +316,7 @@ func (n *liveNode) cacheOnDisk() (total int64) {
 
 func (n *liveNode) Self() base.NodeID                           { return n.id }
 func (n *liveNode) Now() base.Time                              { return 1 }
-func (n *liveNode) Doubts(*meta.Key) bool                       { return false }
+func (n *liveNode) MayHaveExpired(*meta.Key) bool               { return false }
 func (n *liveNode) View() (*meta.View, error)                   { return n.table.view.Load(), nil }
 func (n *liveNode) Refresh(context.Context) (*meta.View, error) { return n.View() }
 func (n *liveNode) LiveNodes() []meta.Node                      { return n.table.view.Load().Nodes }

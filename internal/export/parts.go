@@ -26,9 +26,9 @@ const (
 	leastPollPause = 20 * time.Millisecond
 )
 
-// Part is one of a file's parts.
-type Part struct {
-	meta.Part
+// ListedPart is one of a file's parts.
+type ListedPart struct {
+	meta.ExportPart
 	Number int
 	Home   meta.Node // serves it without a second hop
 }
@@ -42,7 +42,7 @@ type partPage struct {
 var errUnlisted = errors.New("the part is not listed")
 
 // Parts lists at most so many parts, from a number on. While the export is preparing, it lists those that have been made, or fails if none of them comes soon.
-func (f *File) Parts(ctx context.Context, from, most int) (list []Part, err error) {
+func (f *File) Parts(ctx context.Context, from, most int) (list []ListedPart, err error) {
 	w := f.watch(ctx, waitingClient{})
 	defer w.close()
 	if f.export.Sized() {
@@ -72,7 +72,7 @@ func (f *File) Parts(ctx context.Context, from, most int) (list []Part, err erro
 			return nil, err
 		}
 		for _, p := range run {
-			list = append(list, Part{p, from + len(list), f.service.supplier.Home(f.partRequest(&p, 0, 0).Piece())})
+			list = append(list, ListedPart{p, from + len(list), f.service.supplier.Home(f.partRequest(&p, 0, 0).Piece())})
 		}
 	}
 	return list, nil
@@ -95,7 +95,7 @@ func (f *File) partsFrom(ctx context.Context, number int) (_ meta.Parts, err err
 }
 
 // partAt returns the part that holds an offset. The length of the list may not be known yet, so the search begins with steps that double.
-func (f *File) partAt(ctx context.Context, offset int64) (_ *meta.Part, number int, _ error) {
+func (f *File) partAt(ctx context.Context, offset int64) (_ *meta.ExportPart, number int, _ error) {
 	for low, high := 0, f.export.Parts; low < high || high == 0; {
 		probe := low + (high-low)/2
 		if high == 0 {
@@ -157,7 +157,7 @@ func (f *File) makeAhead(number int) {
 }
 
 // partRequest returns the request for one of a part's chunks.
-func (f *File) partRequest(p *meta.Part, chunk, round int) piece.Request {
+func (f *File) partRequest(p *meta.ExportPart, chunk, round int) piece.Request {
 	format := f.id.format
 	if f.export.Encoder.IsParquet() {
 		format = base.CSV // which only checks the rows, and is the cheaper for that
@@ -165,6 +165,6 @@ func (f *File) partRequest(p *meta.Part, chunk, round int) piece.Request {
 	return piece.Request{
 		TS: f.id.TS, Recipe: f.id.Recipe, Format: format, Span: p.Span, From: p.Span.Start, Round: round,
 		Want: piece.Tally{Rows: p.Totals.Rows, Size: p.Totals.In[format]},
-		Part: piece.Part{Encoder: f.export.Encoder, Totals: p.Totals, IsFirst: p.Span.Start == f.rows.Span.Start, SHA256: p.SHA256, Chunk: chunk},
+		Part: piece.PartRequest{Encoder: f.export.Encoder, Totals: p.Totals, IsFirst: p.Span.Start == f.rows.Span.Start, SHA256: p.SHA256, Chunk: chunk},
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/parquetfile"
 	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // inParts has about ten parts, of three pieces each.
@@ -156,6 +157,7 @@ func TestASlicesPartsShowNothingOfTheRestOfTheTable(t *testing.T) {
 
 // A report has no effect if it comes between the end of one export and the creation of another that waits for the same. The leader may see neither of those.
 func TestAnExportIsPreparedAlthoughTheFirstReportFoundNoExport(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	c := exporttest.Start(t, exporttest.Options{Nodes: 1, Replicas: 1, Rows: 200, RowsPerPiece: 200, CacheBytes: 1 << 30, SegmentBytes: 1 << 20})
 	c.FutileReports.Store(1)

@@ -115,3 +115,20 @@ func TestASectionStaysWithAHomeThatWasSilentForAMoment(t *testing.T) {
 		must.Equal(c.t, "rows that the other observer scanned for the slices", c.second.Scanned.Load(), 0)
 	})
 }
+
+func TestEachSurvivorSortsOnlyTheSectionsThatItObserves(t *testing.T) {
+	withTwoObservers(t, func(c observedTwice) {
+		const inStep = 6 // so many ranges end where a section does
+		for i := range c.Ranges() {
+			if d := &c.Ranges()[i].Descriptor; i/inStep%2 == 1 {
+				d.SetMembers(d.Replicas, base.Observers{First: 4, Second: 6})
+			}
+		}
+		slices := []meta.Export{prepare(c.t, c.Cluster, share(0, 20)), prepare(c.t, c.Cluster, share(1, 20))}
+		c.first.Kill() // so the first request lists the sections of both survivors
+		for i, slice := range slices {
+			wantSlice(c.t, c.Cluster, open(c.t, c.third, slice), share(int64(i), 20))
+		}
+		must.Equal(c.t, "rows that the survivors scanned", c.second.Scanned.Load()+c.third.Scanned.Load(), int64(len(c.Rows)))
+	})
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 var (
@@ -92,6 +93,7 @@ func TestPartnersOnOneNodeShareEachTransfer(t *testing.T) {
 }
 
 func TestOneBadNodeIsRoutedAround(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	for name, fault := range map[string]func(*exporttest.Node){
 		"dead":    (*exporttest.Node).Kill,
@@ -142,6 +144,7 @@ func TestBusyPeerIsNotTakenForDead(t *testing.T) {
 }
 
 func TestUnreadableRangeIsNeverSkipped(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	for name, fault := range map[string]func(*exporttest.Node) *atomic.Bool{
 		"lagging": func(n *exporttest.Node) *atomic.Bool { return &n.Lagging },
@@ -181,6 +184,7 @@ func TestShortListOfPiecesIsRefused(t *testing.T) {
 }
 
 func TestCacheIsBoundedAndDisposable(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	small := exporttest.Options{Nodes: 1, Replicas: 1, Rows: 8000, RowsPerPiece: 800, CacheBytes: 100_000}
 	c := exporttest.Start(t, small)

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/memnet"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/rigs/slicetest"
 )
 
@@ -91,6 +92,7 @@ func manyColumns(count int) (columns []schema.Column) {
 }
 
 func TestRowsThatWereDeletedBeforeManyColumnsWereAddedAreFetchedAFewAtATime(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	memnet.Simulate(t, func(t *testing.T) {
 		o := standard
 		o.Rows, o.RowsPerPiece = 30_000, 40_000
@@ -171,6 +173,7 @@ func TestASliceIsNeverMeasuredFromWrongRows(t *testing.T) {
 }
 
 func TestASliceHasTheSameBytesWhateverTheCachesHaveLost(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	for _, cacheBytes := range []int64{0, 1 << 30} {
 		c := exporttest.Start(t, exporttest.Options{Nodes: 3, Replicas: 2, Rows: 40_000, RowsPerPiece: 5000, CacheBytes: cacheBytes})
@@ -220,6 +223,7 @@ func TestASlicesPiecesShowNothingOfTheRestOfTheTable(t *testing.T) {
 }
 
 func TestASectionOfManyPiecesIsListedByMeasuringItAgain(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	c := exporttest.Start(t, exporttest.Options{Nodes: 2, Replicas: 1, Rows: 80_000, RowsPerPiece: 5000, CacheBytes: 1 << 30})
 	slice := between("id", 10, 79_000)

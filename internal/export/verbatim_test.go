@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // stackedTable has one piece, with a stack of several patches in the cache. It returns the export of that.
@@ -65,6 +66,7 @@ func TestOnlyWhatWasCheckedLatelyIsSentVerbatim(t *testing.T) {
 }
 
 func TestDamageSinceTheLastCheckCostsOnlyTime(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	flip := func(at func(size int) int) func(string, []byte) error {
 		return func(path string, content []byte) error {
 			content[at(len(content))] ^= 1

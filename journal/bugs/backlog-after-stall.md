@@ -38,6 +38,10 @@ Where over a thousand failed, 41 to 68% of those had unknown outcomes before, an
 
 **Cost.** A commit that would have had its turn in the last fifth of its time is refused.
 
+## A backlog that fed itself
+
+After a restart of 16 busy machines, reads failed for up to a minute. Late calls went to their leaders through other nodes, which tripled them and spread the overload. [They now wait for their leaders](../ending-an-overload.md#going-around-a-busy-leader), and about half as many failed in a local model.
+
 ## What is left
 
 A plain request cannot be withdrawn, since hanging up loses its answer. So does a stream that the client closes after 5 s of silence, which `client.TestACommitThatAStalledNodeRefusesIsNotLeftInDoubt` shows, and is expected to fail.

@@ -38,6 +38,22 @@ It was not kept, for two reasons.
 
 The marks would also have to be saved without the rest of the buffer, which may itself have no room, and an instant that all replicas had dropped would have to end. We built neither.
 
+## Never giving way
+
+We then built the first option that we had only weighed, in the commit "Try rules that would make three limits firm". The store admits no history that lacks room, and writes are held up for as long as any waits.
+The run was like the one above, with 80 MB replaced in 160 transactions. *Unheard* means that a patch suppressed the node's request to end an instant. Each line is one run.
+
+| Build | Unheard | History's files, against the limit | Waiting in memory, MiB | The writes took, s | One small write afterwards |
+|---|---|--:|--:|--:|--:|
+| As it is | No | 96% | 4 | 17 | 5 ms |
+| The store never gives way | No | 92% | 4 | 17 | 4 ms |
+| As it is | Yes | **460%** | 25 | 272 | 4 ms |
+| The store never gives way | Yes | **472%** | 28 | 270 | 6 ms |
+| Nor does a checkpoint for cutting the log | Yes | 97% | **122** | 268 | **2 s** |
+
+**The marked test passes with the second build, though the limit is passed as far as before.** A replica also saves without asking when the log must be cut, when it splits and when it sends a Raft snapshot. So that test alone must not be taken to show a fix.
+The last build keeps the limit here, but only by moving the history into memory and the log, without a bound, and every write to the node's ranges then waits for 2 s. That breaks the memory limit and the promise to live traffic for this one, so we took both out.
+
 The guard for [a disk that fills](../../docs/sizing.md#when-a-disk-fills) does not depend on this limit.
 
 **Test.** `store.TestHistoryKeepsToItsLimitThoughNoInstantEnds`, which is marked as expected to fail.

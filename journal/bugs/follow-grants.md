@@ -15,6 +15,10 @@ If a condition is on it, the follower stops and names the key. A table that repl
 
 A backup compares the drops of each name at the source's instant with those of the present, and lists the former. A grant loses only later columns. One with a condition on a later column is still left out, as it covers nothing of that instant in the running cluster either.
 
-**Tests.** `TestAGrantDoesNotPassToAnotherColumnOfTheSameName` and `TestABackupOfASourceFromBeforeAChangeOfColumnsHasItsGrants` in `rigs/following`.
+That was still silent, and so was the loss of a grant on a table that had joined the source since. Now the file of keys lists each such grant whole, under `withheld`, and the backup and every restore into a new cluster print it.
+The grant cannot simply be kept. Without its condition it covers more rows, and with the column added as nulls, `is null` covers all of them. Leaving the source out, as for one with no whole state, would give up its rows for the sake of a grant.
+The list is absent from all other backups, so no byte of theirs changes.
+
+**Tests.** `TestABackupAndItsRestoreNameTheGrantsThatTheyCannotHave`, `TestAGrantDoesNotPassToAnotherColumnOfTheSameName` and `TestABackupOfASourceFromBeforeAChangeOfColumnsHasItsGrants` in `rigs/following`.
 
 **Cost.** A backup asks the meta group for the drops once more for each source, and once for the present.

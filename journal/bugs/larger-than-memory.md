@@ -97,7 +97,7 @@ The fifth cause is thus open, and its model, `governor.TestExportsSlowReadsFromA
 
 ## What is left
 
-Before release 0.5, read p99 reached 5.2 times its baseline, and 27 on a host that took CPU time away. With writes that change a few cells, it is now [up to 1.6 times](../cost-of-what-changed.md) over two minutes.
+Before release 0.5, read p99 reached 5.2 times its baseline, and 27 on a host that took CPU time away. In [the last eight nights](../cost-of-what-changed.md#pinned-nights-after-a-longer-warm-up) it was 0.7 to 1.8 times, and two of them passed. It followed the waits for a core, and one spike with whole rows is not explained.
 Keeping history takes cores and disk however slowly partners download, and no export is refused for that. The governor also does not notice a disk that slows by under a millisecond.
 
 **On nearly full cores the pin does the harm, so no pace is enough.** An experimental build changed the export nodes' pace every 4 s, with 1,200,000 rows and a warm-up of 30 s.

@@ -19,8 +19,8 @@ Answers were also trimmed to what version 4 could say.
 
 An old asker would take an empty answer for a node that has nothing, so it gets an error. The price is an upgrade in the middle of a disaster. A recovery that has begun waits while the releases differ, and goes on once they agree.
 
-**A message.** When `ranges recover --secret-file` reached a node of 0.4, it said only that there was nothing at `/v1/recovery`. The client names that node, and says to upgrade it.
+**A message.** When `ranges recover --secret-file` reached a node of 0.4, it said only that there was nothing at `/v1/recovery`. The client of 0.5 names that node, and says to upgrade it. Later clients do without that advice.
 
-**The tests** are `whole.TestARecoveryWaitsUntilEveryRunningNodeHasTheSameRelease`, `recovery.TestAMergeServesOnlyWhatAReplicaThatHasComeFarEnoughDoesNotDoubt` and `client.TestANodeThatIsTooOldToRecoverTheMetaGroupIsNamed`.
+**The tests** are `whole.TestARecoveryWaitsUntilEveryRunningNodeHasTheSameRelease` and `recovery.TestAMergeServesOnlyWhatAReplicaThatHasComeFarEnoughDoesNotDoubt`.
 
 **A model-run tester** left only an export node at 0.5. The meta group's recovery was refused through either node and either command, and ran once that node was upgraded.

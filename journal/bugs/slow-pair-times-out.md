@@ -36,13 +36,28 @@ A disk that takes 5 s or more for a sync still counts as stopped, and writes tha
 A model-run tester cut one link of a slow leader. That kept its ranges, though the other two nodes were sound, and the median write took 4.9 s where it had taken 4 ms.
 It had counted a voter that it did not hear as gone. It now goes by the meta leader's list. `whole.TestASlowLeaderHandsOverThoughOneOfItsLinksIsCut` failed before, and the tester's script passes.
 
-## What is left
+## The demotion
 
 The same tester let the meta leader's disk slow down before the dead node had lost its votes. At the demotion no read was answered for 24 s, and 156 of 250 writes got 503 or 504. The cluster then recovered by itself.
 
-A leader answers no read between a change's commit and its applying, and it applies one only once its log has recorded that commit, which takes up to two syncs. A demotion is two changes. In the meta group, that outlasts the 4 s for which nodes serve without its leader.
+A leader answered no read between a change's commit and its applying, and it applies one only once its log has recorded that commit, which takes up to two syncs. A demotion is two changes. In the meta group, that outlasted the 4 s for which nodes serve without its leader.
 
 **A try that failed.** We recorded the commit before taking the replica's lock, so that nothing else waited for that. In the tester's script 176 of 250 writes still failed, since reads wait for the change itself.
 Putting the demotion off while the disk is slow was only weighed. A restart of the slow node would then need an operator, where this outage ends by itself.
 
-**Test.** `replica.TestALeaderAnswersReadsWhileItsLogIsSlowToRecordADemotion`, which is expected to fail.
+**The wait was not needed.** The model of reads had one flaw for "a committed split or change", and had only ever planted it in a split. Planted in a demotion, a promotion, a move and a lone voter's growth, it gave no wrong read.
+A leader proposes a change only once it has applied the last, so its reads are at most one change behind. Every change of voters is joint, so each majority before it meets each one after it.
+
+**Fix.** A read waits for a split and the other structural commands, and no longer for a change of members. The commit is recorded without the replica's lock, as in the try that failed. It is asked for with that lock, so that it cannot follow the dropping of a removed replica's log.
+
+**Measured** on three real nodes. One was killed, and 6 s later `strace` held each `fdatasync` of the meta leader for 4 s. The third node got five writes and five reads a second, for 50 s.
+
+| | Writes that got 503 | Reads that got 503 |
+|---|--:|--:|
+| Before, one run | 120 of 250, in 24 s | 120 of 250 |
+| After | 0 | 0 |
+
+With the disk slow from 2 and from 10 s after the kill, none of 400 failed either. We did not run the first half of the fix alone.
+
+**Tests.** `replica.TestALeaderAnswersReadsWhileItsLogIsSlowToRecordADemotion` failed before. `route.TestNoOrderOfEventsGivesAWrongRead` now lets a leader read with a change unapplied, in up to 4.6 million states.
+Once, we also searched changes together with a survivor, a clone, nodes that are given up, and a later split, and found nothing. That model has no change among five voters, and no tie.

@@ -64,3 +64,19 @@ An export can hold more than its storage budget until the meta leader has heard 
 | Give each range a share of what is left | A write would wait for a pin whenever its range's share ran out. |
 | The same, but a range that runs out ends the export | One large transaction, or a hot range, would end an export that had used a small part of its budget. |
 | Ask every range before each answer about such an export | It would hide the delay from partners and hold just as much. Each request would also fail while any range was down. |
+
+### Two attempts that failed
+
+The commit "Try rules that would make three limits firm" has both, and the next takes them out. Neither changes a message or a stored byte.
+*Prompt reports* has every node report about every 50 ms, and the meta leader judge as often. *A forecast* ends an export that would pass its budget within 2 s, going by its growth since the last look.
+
+Three nodes ran in the whole-node simulation, with rows of 1 KB and a budget of 1 MB. The figures are what had been replaced when the export was seen to have ended, as a part of the budget, for three seeds.
+
+| Writes | As it is | Prompt reports | A forecast |
+|---|---|---|---|
+| About 0.4 MB a second | 124 to 136%, and 0.6 to 0.9 s late | 102 to 104%, and up to 0.1 s late | **45 to 66%** |
+| The same, but they stop at 79% | It stays active | It stays active | **It ends, at 43 to 66%** |
+| One transaction of 2 MB | 204%, and 0.8 to 1.0 s late | 204%, and 0.1 s late | 204%, and 0.7 to 1.0 s late |
+
+The marked test still showed the fault with each. Prompt reports only shorten the delay, for five times the heartbeats and ten times the surveys, and the forecast ends exports that would have kept to their budgets.
+**No rule at the meta leader can stop the last row,** since one transaction passes the budget before any report can be made. The ranges would have to know the budget, which is a change to their commands and their state.

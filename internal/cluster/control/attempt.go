@@ -14,6 +14,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
+// pinsBetweenSince is the first version that has [meta.OpenPin.Between].
+const pinsBetweenSince base.Version = 5
+
 var (
 	errGaveWay = errors.New("a range of the table does not answer")
 	errStalled = errors.New("a range of the table has not answered for a long time")
@@ -110,7 +113,7 @@ func (a *attempt) run() {
 func (a *attempt) arm() error {
 	open := &meta.OpenPin{Tables: a.tables}
 	a.inspect(func(m *meta.Machine) { open.Lead = a.pinner.plan(a, &m.Catalog) })
-	open.Between = open.Lead > 0 && a.Book.Transport.Version() >= 5
+	open.Between = open.Lead > 0 && a.Book.Transport.Version() >= pinsBetweenSince
 	begun, err := a.mustApply(a.ctx, &meta.Command{OpenPin: open})
 	a.ts, a.refused = begun.TS, begun.Err != nil
 	if err != nil {
@@ -154,7 +157,7 @@ func (a *attempt) cut() error {
 
 func (a *attempt) complete() ([]meta.Result, error) {
 	takenAt, agreed := a.wallClock()
-	cutAt := time.Now()
+	own, cutAt := a.Wall(), time.Now()
 	a.pinner.beginSeal(a)
 	a.leaveTurn()
 	var sections [][]base.Extent
@@ -175,7 +178,7 @@ func (a *attempt) complete() ([]meta.Result, error) {
 			takenAt = claim.WallTime.Add(cutAt.Sub(w.came))
 		}
 		claim.WallTime = claim.WallTime.Add(time.Since(w.came))
-		claim.SetTakenAt(takenAt)
+		claim.SetTakenAt(dateOfInstant(claim, takenAt, own))
 		finish.Claims = append(finish.Claims, claim)
 	}
 	result, err := a.mustApply(a.ctx, &meta.Command{FinishPin: finish})

@@ -77,26 +77,26 @@ type tried struct {
 
 // callAfter is the rest of [Client.Call], from the end of its first try.
 func (c *Client) callAfter(ctx context.Context, req *Request, first tried) (Response, error) {
-	addr, hinted, doubt := first.addr, false, false
+	addr, hinted, ambiguous := first.addr, false, false
 	for resp, err := first.resp, first.err; ; resp, err = c.try(ctx, addr, req) {
 		if err == nil && !resp.Elsewhere {
 			switch refusal := resp.Result.Err; {
 			case refusal == nil:
-				resp.Repeated = doubt
+				resp.Repeated = ambiguous
 				return resp, nil
-			case doubt && (refusal.Code == base.Unavailable || refusal.Code == base.Busy): // these say nothing of another duplicate
+			case ambiguous && (refusal.Code == base.Unavailable || refusal.Code == base.Busy): // these say nothing of another duplicate
 				return resp, unknownOutcome(refusal)
 			}
 			return resp, resp.Result.Err
 		}
 		if req.changes() && (resp.Begun || err != nil && !errors.Is(err, transport.ErrNotSent)) {
-			doubt = true
+			ambiguous = true
 			if req.Command != nil && req.Command.Origin != nil {
 				req.Command.Origin.Doubted = true
 			}
 		}
 		if errors.Is(err, transport.ErrTooLarge) {
-			if doubt {
+			if ambiguous {
 				return resp, unknownOutcome(errTooLarge)
 			}
 			return resp, errTooLarge
@@ -108,7 +108,7 @@ func (c *Client) callAfter(ctx context.Context, req *Request, first tried) (Resp
 			continue
 		}
 		if wait.For(ctx, searchPause) != nil {
-			if doubt {
+			if ambiguous {
 				return resp, unknownOutcome(errNoLeader)
 			}
 			return resp, errNoLeader

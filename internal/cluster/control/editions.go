@@ -23,7 +23,7 @@ const keptEditions = 512
 type editions struct {
 	catalog *meta.Catalog
 	rest    *meta.Catalog // the same, without exports and keys
-	parts   func() []part
+	parts   func() []catalogPart
 	recent  []edition // the last is the catalog's
 	exports records[meta.Export, *meta.Export]
 	keys    records[meta.Key, *meta.Key]
@@ -50,7 +50,7 @@ func (e *editions) publish(c *meta.Catalog) {
 	whole.Exports, made.exports = e.exports.copyOf(c.Exports)
 	whole.Keys, made.keys = e.keys.copyOf(c.Keys)
 	e.catalog, e.recent = &whole, base.KeepLast(e.recent, keptEditions, made)
-	e.parts = sync.OnceValue(func() []part { return cutIntoParts(statemachine.Encode(nil, &whole)) })
+	e.parts = sync.OnceValue(func() []catalogPart { return cutIntoParts(statemachine.Encode(nil, &whole)) })
 }
 
 // brief gives a node the latest edition in the shortest way.

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/placement"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // membersRig has a range on the nodes 2, 3 and 4. Node N is at the address "aN", with the token "tN".
@@ -92,6 +93,7 @@ func TestAMemberThatWasRemovedAndIsDeadNeedNotBeSpare(t *testing.T) {
 }
 
 func TestTwoLostDisksOfFourAreGivenUpOneAfterTheOther(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	r := newMembersRig(t)
 	r.apply(meta.Command{Drain: 5})
@@ -134,6 +136,7 @@ func TestAFolderAtAnotherAddressRetiresOnlyAMemberThatIsDead(t *testing.T) {
 }
 
 func TestDamagedNodesRetireOneAtATime(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	r := newMembersRig(t)
 	retire := func(id base.NodeID) Request {
@@ -161,6 +164,7 @@ func TestNoMemberIsSparedOnTheStrengthOfOneThatIsStopping(t *testing.T) {
 }
 
 func TestAMemberIsSparedOnceItsRangesHaveBeenReadFromDamagedVoters(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	r := newMembersRig(t)
 	r.addTable("u", 2, 3, 4)

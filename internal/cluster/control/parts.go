@@ -27,7 +27,7 @@ var gear = func() (table [256]uint64) {
 	return table
 }()
 
-type part struct {
+type catalogPart struct {
 	id   PartID
 	text []byte
 }
@@ -38,13 +38,13 @@ func idOf(text []byte) PartID {
 }
 
 // cutIntoParts returns nil for an encoded catalog that fits in a page.
-func cutIntoParts(encoded []byte) (parts []part) {
+func cutIntoParts(encoded []byte) (parts []catalogPart) {
 	if len(encoded) <= meta.PageBytes {
 		return nil
 	}
 	for len(encoded) > 0 {
 		text := encoded[:firstCut(encoded)]
-		parts, encoded = append(parts, part{idOf(text), text}), encoded[len(text):]
+		parts, encoded = append(parts, catalogPart{idOf(text), text}), encoded[len(text):]
 	}
 	return parts
 }
@@ -68,7 +68,7 @@ func firstCut(encoded []byte) (cut int) {
 }
 
 // outline lists some parts, with the text of a page of those that a node lacks.
-func outline(parts []part, has []PartID) *Outline {
+func outline(parts []catalogPart, has []PartID) *Outline {
 	had := map[PartID]bool{}
 	for _, id := range has {
 		had[id] = true

@@ -8,9 +8,11 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 func TestInstantsThatTheNodesHaveNoMemoryForAreRefused(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	for limit, fit := range map[int64]int{1: leastPins, 2 * (replicaBytes + 10*pinBytes): 10} {
 		r := newLeaderRig(t)

@@ -130,7 +130,7 @@ type Heartbeat struct {
 	Outages uint64    `msg:",omitempty"` // the hash of its [OutageList]
 
 	Unconfirmed []base.RangeID   `msg:",omitempty"` // its replicas that do not count yet
-	Confirmed   []base.RangeID   `msg:",omitempty"` // the others, while its catalog has a pending revocation
+	Confirmed   []base.RangeID   `msg:",omitempty"` // the others: all while its catalog has a pending revocation, and otherwise those of pairs
 	Deleted     []base.Expulsion `msg:",omitempty"` // those of its expelled replicas that it no longer has
 
 	Load      meta.Load

@@ -80,7 +80,7 @@ func newLeaderRig(t testing.TB) *leaderRig {
 	r := &leaderRig{t: t, tables: new(willingRanges)}
 	r.Leader = &Leader{
 		losing: semaphore.NewWeighted(1), unfetched: semaphore.NewWeighted(1 << 40), // its nodes fetch nothing unasked
-		Config: Config{Host: host, Cluster: r.tables, Book: route.NewBook(links), Logger: slog.New(slog.DiscardHandler), MaxExports: 100},
+		Config: Config{Host: host, Cluster: r.tables, Book: route.NewBook(links), Logger: slog.New(slog.DiscardHandler), Wall: time.Now, MaxExports: 100},
 		ctx:    t.Context(), replica: group, began: time.Now(), beganOnHost: host.Clock(), clock: clock{offset: 1, settled: true},
 		nodes: map[base.NodeID]*nodeReport{}, ranges: map[base.RangeID]*rangeReport{}, exports: map[meta.ExportID]*exportReport{},
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -92,6 +93,7 @@ func TestTheCatalogHasALimit(t *testing.T) {
 }
 
 func TestAPinOfManyLongKeysIsLoggedAndListedInPages(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	r := newLeaderRig(t)
 	r.addTable("t", 1)
 	const count = 8400 // whose keys make more than an entry of the log can hold

@@ -9,10 +9,12 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
 func TestAVerdictIsAwaitedForAsLongAsItsLeaderAnswersOtherRequests(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	c := newClientWith(t, func(req Request) (Response, time.Duration) {
 		if req.VerdictRequests == nil {

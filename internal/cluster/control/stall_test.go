@@ -16,6 +16,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
@@ -146,6 +147,7 @@ func TestATableThatHasRecoveredWaitsNoLongerThanOthers(t *testing.T) {
 }
 
 func TestInASlowClusterPinsDoNotGiveWayToEachOtherForEver(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	r := newLeaderRig(t)
 	r.Cluster = slowRanges{r.tables, func(ctx context.Context, c ranges.Command) error {
@@ -167,6 +169,7 @@ func TestInASlowClusterPinsDoNotGiveWayToEachOtherForEver(t *testing.T) {
 }
 
 func TestAPinIsGivenUpOnlyWhenItsRangesStopAnswering(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	for step, want := range map[time.Duration]base.Code{pinTime * 2 / 3: "", 2 * pinTime: base.Unavailable} {
 		t.Run(step.String(), func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // This file searches every state of an upgrade of three nodes, which stop, go back, and return on old images at any moment.
@@ -120,6 +121,7 @@ func (rules upgradeRules) search(t *testing.T) (flaw string) {
 }
 
 func TestTheModelOfAFinishNeedsEachOfItsRules(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for rules, want := range map[upgradeRules]string{
 		{true, true, true}:  "",
 		{false, true, true}: "the old release runs on something new",

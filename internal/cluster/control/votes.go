@@ -21,6 +21,9 @@ const (
 // tiesSince is the first version in which the meta group has tie-breakers.
 const tiesSince base.Version = 6
 
+// pairsListedSince is the first version in which every node's heartbeats list its confirmed replicas of pairs.
+const pairsListedSince base.Version = 6
+
 // isSilent reports whether a member should lose its votes. An operator who sets a short DeadAfter expects restarts to be quicker too. The caller holds l.mu.
 func (l *Leader) isSilent(n meta.Node) bool {
 	return n.Lost || l.wholeSilence(n.ID) > min(silentAfter, max(l.DeadAfter/2, downAfter))
@@ -58,6 +61,7 @@ func (l *Leader) tendTieBreakers(move placement.Move) error {
 
 // expel has the meta group rule on the pairs that have lost a member. The next plans replace those members.
 func (l *Leader) expel(rulings []placement.Ruling) {
+	rulings = slices.DeleteFunc(rulings, l.mayLackSurvivor)
 	for some := range slices.Chunk(rulings, MapPage) {
 		var c meta.Command
 		for _, r := range some {
@@ -69,6 +73,18 @@ func (l *Leader) expel(rulings []placement.Ruling) {
 		l.Logger.Warn("some ranges of two voters go on without the one that is silent", "ranges", len(some))
 		l.requestHeartbeats()
 	}
+}
+
+// mayLackSurvivor reports whether a ruling's survivor has not listed its replica as confirmed. That it is not listed as unconfirmed is too little,
+// since an old disk may have no replica of the range. Its partner then has the only copy of the last writes.
+func (l *Leader) mayLackSurvivor(r placement.Ruling) bool {
+	if l.Book.Transport.Version() < pairsListedSince {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	report := l.nodes[r.Survivor.Node()]
+	return report == nil || !report.confirmed[r.Range]
 }
 
 // spentExpulsions returns a command that forgets the rulings on replicas which are gone, if there are any.

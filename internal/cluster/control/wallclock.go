@@ -17,6 +17,16 @@ func (l *Leader) wallClock() (time.Time, bool) {
 	return agreedTime(l.wallClocks(members), timekeepers(members))
 }
 
+// dateOfInstant chooses between the agreed time of day at a cut and this node's own. The agreed time is behind by what the heartbeats took on their way,
+// and an instant that is dated too early would give a restore writes from after the time that it asks for.
+// So the later of the two counts, unless this node's clock may be wrong. A schedule's lateness goes by the agreed time alone, as its firing does.
+func dateOfInstant(c meta.Claim, agreed, own time.Time) time.Time {
+	if lag := own.Round(0).Sub(agreed); lag > 0 && lag <= meta.Agreement && (c.Snapshot == nil || c.Snapshot.Firing == nil) {
+		return agreed.Add(lag)
+	}
+	return agreed
+}
+
 // timekeepers counts the storage nodes that could still tell the time.
 func timekeepers(members []meta.Node) (count int) {
 	for _, n := range members {

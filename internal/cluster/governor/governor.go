@@ -12,13 +12,13 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/quarrytide/tidemark/internal/system/threads"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -256,7 +256,7 @@ func (g *Governor) steer(ctx context.Context, steering *steering) {
 			meter = idleMeter{}
 		} else if serial%cpuPeriods == 0 {
 			o.idle, o.idleKnown = meter.read(g.machine)
-			o.cores = float64(runtime.GOMAXPROCS(0))
+			o.cores = float64(threads.Cores())
 		}
 		pace := steering.step(o)
 		g.queue.setShare(pace, burstAt(pace))

@@ -1,8 +1,9 @@
 package governor
 
 import (
-	"runtime"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/system/threads"
 )
 
 // idleMeter measures how many cores are idle, of those that this process may use.
@@ -19,8 +20,8 @@ func (m *idleMeter) read(on Machine) (cores float64, known bool) {
 	*m = idleMeter{at: time.Now(), own: on.ProcessCPU()}
 	m.machine, m.machineKnown = on.IdleTime()
 	elapsed := float64(m.at.Sub(last.at))
-	// GOMAXPROCS follows a container's CPU quota, of which the machine's figures know nothing.
-	cores = float64(runtime.GOMAXPROCS(0)) - float64(m.own-last.own)/elapsed
+	// The count of cores follows a container's CPU quota, of which the machine's figures know nothing.
+	cores = float64(threads.Cores()) - float64(m.own-last.own)/elapsed
 	if m.machineKnown && last.machineKnown {
 		cores = min(cores, float64(m.machine-last.machine)/elapsed)
 	}
@@ -44,7 +45,7 @@ func (m *demandMeter) note(used float64, on Machine) bool {
 	m.periods++
 	if m.periods == cpuPeriods {
 		idle, known := m.idle.read(on)
-		m.full = known && m.used >= busyCores && idle < spareShare*float64(runtime.GOMAXPROCS(0))
+		m.full = known && m.used >= busyCores && idle < spareShare*float64(threads.Cores())
 		m.used, m.periods = 0, 0
 	}
 	return m.full

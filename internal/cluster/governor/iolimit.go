@@ -41,7 +41,7 @@ const (
 type ioLimit struct {
 	limit    float64 // cores; infinite until a queue has been seen, on a node without a link
 	fullAt   float64 // the pace that last made a queue
-	doubted  float64 // a lower pace at which a queue has appeared once since; it becomes fullAt if that happens again
+	queuedAt float64 // a lower pace at which a queue has appeared once since; it becomes fullAt if that happens again
 	loopback bool    // the node has no link
 	lastUsed float64 // the limit when work last used it up
 	used     float64 // a moving average
@@ -121,7 +121,7 @@ func (l *ioLimit) note(o observation, coresFull bool) {
 		case !harm && l.loopback:
 			l.limit *= math.Pow(quickGrowth, period.Seconds())
 			if l.limit > boundless {
-				l.limit, l.fullAt, l.doubted = math.Inf(1), 0, 0
+				l.limit, l.fullAt, l.queuedAt = math.Inf(1), 0, 0
 			}
 		case !harm:
 			l.limit = max(l.limit, min(grown, l.lastUsed, firstIOLimit))
@@ -152,10 +152,10 @@ func (l *ioLimit) lower() {
 	if !l.falling && (!l.loopback || l.used >= samePace*l.limit) { // without a link, work may begin at any pace, which then says nothing
 		// A link or a disk fills at the same pace each time, whereas the host can stall at any pace.
 		// So a queue at a lower pace than fullAt is believed only when it recurs.
-		recurs := pace > samePace*l.doubted && samePace*pace < l.doubted
-		l.doubted = pace
+		recurs := pace > samePace*l.queuedAt && samePace*pace < l.queuedAt
+		l.queuedAt = pace
 		if recurs || pace > samePace*l.fullAt {
-			l.fullAt, l.doubted = pace, 0
+			l.fullAt, l.queuedAt = pace, 0
 		}
 	}
 	l.limit, l.queued, l.falling = max(backOff*pace, minPace), -drainPeriods, true
@@ -167,7 +167,7 @@ func (l *ioLimit) growth(coresFull bool) float64 {
 	if coresFull && l.unprovoked.isRecent() {
 		return quickGrowth
 	}
-	if l.limit > max(nearBelow*l.fullAt, l.doubted) && l.limit < nearAbove*l.fullAt {
+	if l.limit > max(nearBelow*l.fullAt, l.queuedAt) && l.limit < nearAbove*l.fullAt {
 		return slowGrowth
 	}
 	return quickGrowth

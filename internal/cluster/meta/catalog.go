@@ -46,7 +46,7 @@ type Catalog struct {
 	// SigningKey is the seed of the Ed25519 key that signs manifests. It is empty until that is first needed.
 	SigningKey []byte `msg:",omitempty"`
 
-	Doubt *Doubt `msg:",omitempty"` // only in format 3
+	Doubt *ClockUncertainty `msg:",omitempty"` // only in format 3
 
 	// Recent has the [Origin] ids of the last changes by name, oldest first.
 	Recent [][]byte `msg:",omitempty" since:"5"`

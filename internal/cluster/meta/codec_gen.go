@@ -2216,7 +2216,7 @@ func (z *Catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Doubt = nil
 			} else {
 				if z.Doubt == nil {
-					z.Doubt = new(Doubt)
+					z.Doubt = new(ClockUncertainty)
 				}
 				bts, err = z.Doubt.UnmarshalMsg(bts)
 				if err != nil {
@@ -2664,6 +2664,211 @@ func (z *Claim) Msgsize() (s int) {
 		s += z.Snapshot.Msgsize()
 	}
 	s += 11 + msgp.IntSize + 9 + msgp.TimeSize + 7 + msgp.DurationSize + 8 + msgp.TimeSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ClockUncertainty) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Lone == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Least == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.Counted == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.Parts == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "By"
+		o = append(o, 0xa2, 0x42, 0x79)
+		o = msgp.AppendDuration(o, z.By)
+		// string "Absent"
+		o = append(o, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Absent)))
+		for za0001 := range z.Absent {
+			o, err = z.Absent[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Absent", za0001)
+				return
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Lone"
+			o = append(o, 0xa4, 0x4c, 0x6f, 0x6e, 0x65)
+			o = msgp.AppendBool(o, z.Lone)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Least"
+			o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x74)
+			o = msgp.AppendDuration(o, z.Least)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Counted"
+			o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Counted)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Parts"
+			o = append(o, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
+			for za0002 := range z.Parts {
+				// map header, size 2
+				// string "By"
+				o = append(o, 0x82, 0xa2, 0x42, 0x79)
+				o = msgp.AppendDuration(o, z.Parts[za0002].By)
+				// string "Counted"
+				o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
+				o = msgp.AppendBool(o, z.Parts[za0002].Counted)
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClockUncertainty) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "By":
+			z.By, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "By")
+				return
+			}
+		case "Absent":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Absent")
+				return
+			}
+			if cap(z.Absent) >= int(zb0002) {
+				z.Absent = (z.Absent)[:zb0002]
+			} else {
+				z.Absent = make([]base.NodeID, zb0002)
+			}
+			for za0001 := range z.Absent {
+				bts, err = z.Absent[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Absent", za0001)
+					return
+				}
+			}
+		case "Lone":
+			z.Lone, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lone")
+				return
+			}
+		case "Least":
+			z.Least, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Least")
+				return
+			}
+		case "Counted":
+			z.Counted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counted")
+				return
+			}
+		case "Parts":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts")
+				return
+			}
+			if cap(z.Parts) >= int(zb0003) {
+				z.Parts = (z.Parts)[:zb0003]
+			} else {
+				z.Parts = make([]TermUncertainty, zb0003)
+			}
+			for za0002 := range z.Parts {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0002)
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Parts", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "By":
+						z.Parts[za0002].By, bts, err = msgp.ReadDurationBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Parts", za0002, "By")
+							return
+						}
+					case "Counted":
+						z.Parts[za0002].Counted, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Parts", za0002, "Counted")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Parts", za0002)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ClockUncertainty) Msgsize() (s int) {
+	s = 1 + 3 + msgp.DurationSize + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Absent {
+		s += z.Absent[za0001].Msgsize()
+	}
+	s += 5 + msgp.BoolSize + 6 + msgp.DurationSize + 8 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (12 + msgp.DurationSize + msgp.BoolSize))
 	return
 }
 
@@ -4090,7 +4295,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Doubt = nil
 			} else {
 				if z.Doubt == nil {
-					z.Doubt = new(Doubt)
+					z.Doubt = new(ClockUncertainty)
 				}
 				bts, err = z.Doubt.UnmarshalMsg(bts)
 				if err != nil {
@@ -6558,272 +6763,6 @@ func (z *Done) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Doubt) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
-	_ = zb0001Mask
-	if z.Lone == false {
-		zb0001Len--
-		zb0001Mask |= 0x4
-	}
-	if z.Least == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x8
-	}
-	if z.Counted == false {
-		zb0001Len--
-		zb0001Mask |= 0x10
-	}
-	if z.Parts == nil {
-		zb0001Len--
-		zb0001Mask |= 0x20
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "By"
-		o = append(o, 0xa2, 0x42, 0x79)
-		o = msgp.AppendDuration(o, z.By)
-		// string "Absent"
-		o = append(o, 0xa6, 0x41, 0x62, 0x73, 0x65, 0x6e, 0x74)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Absent)))
-		for za0001 := range z.Absent {
-			o, err = z.Absent[za0001].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Absent", za0001)
-				return
-			}
-		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "Lone"
-			o = append(o, 0xa4, 0x4c, 0x6f, 0x6e, 0x65)
-			o = msgp.AppendBool(o, z.Lone)
-		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
-			// string "Least"
-			o = append(o, 0xa5, 0x4c, 0x65, 0x61, 0x73, 0x74)
-			o = msgp.AppendDuration(o, z.Least)
-		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "Counted"
-			o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
-			o = msgp.AppendBool(o, z.Counted)
-		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "Parts"
-			o = append(o, 0xa5, 0x50, 0x61, 0x72, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
-			for za0002 := range z.Parts {
-				// map header, size 2
-				// string "By"
-				o = append(o, 0x82, 0xa2, 0x42, 0x79)
-				o = msgp.AppendDuration(o, z.Parts[za0002].By)
-				// string "Counted"
-				o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
-				o = msgp.AppendBool(o, z.Parts[za0002].Counted)
-			}
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Doubt) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "By":
-			z.By, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "By")
-				return
-			}
-		case "Absent":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Absent")
-				return
-			}
-			if cap(z.Absent) >= int(zb0002) {
-				z.Absent = (z.Absent)[:zb0002]
-			} else {
-				z.Absent = make([]base.NodeID, zb0002)
-			}
-			for za0001 := range z.Absent {
-				bts, err = z.Absent[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Absent", za0001)
-					return
-				}
-			}
-		case "Lone":
-			z.Lone, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lone")
-				return
-			}
-		case "Least":
-			z.Least, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Least")
-				return
-			}
-		case "Counted":
-			z.Counted, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Counted")
-				return
-			}
-		case "Parts":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Parts")
-				return
-			}
-			if cap(z.Parts) >= int(zb0003) {
-				z.Parts = (z.Parts)[:zb0003]
-			} else {
-				z.Parts = make([]DoubtPart, zb0003)
-			}
-			for za0002 := range z.Parts {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Parts", za0002)
-					return
-				}
-				for zb0004 > 0 {
-					zb0004--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Parts", za0002)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "By":
-						z.Parts[za0002].By, bts, err = msgp.ReadDurationBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Parts", za0002, "By")
-							return
-						}
-					case "Counted":
-						z.Parts[za0002].Counted, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Parts", za0002, "Counted")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Parts", za0002)
-							return
-						}
-					}
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Doubt) Msgsize() (s int) {
-	s = 1 + 3 + msgp.DurationSize + 7 + msgp.ArrayHeaderSize
-	for za0001 := range z.Absent {
-		s += z.Absent[za0001].Msgsize()
-	}
-	s += 5 + msgp.BoolSize + 6 + msgp.DurationSize + 8 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize + (len(z.Parts) * (12 + msgp.DurationSize + msgp.BoolSize))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z DoubtPart) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "By"
-	o = append(o, 0x82, 0xa2, 0x42, 0x79)
-	o = msgp.AppendDuration(o, z.By)
-	// string "Counted"
-	o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Counted)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *DoubtPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "By":
-			z.By, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "By")
-				return
-			}
-		case "Counted":
-			z.Counted, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Counted")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z DoubtPart) Msgsize() (s int) {
-	s = 1 + 3 + msgp.DurationSize + 8 + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Drop) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -8606,6 +8545,107 @@ func (z *ExportID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ExportID) Msgsize() (s int) {
 	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ExportPart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Extent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Extent")
+		return
+	}
+	o, err = z.First.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Offset)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendBytes(o, (z.SHA256)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ExportPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Extent.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Extent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.First.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Last.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.SHA256)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "SHA256")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ExportPart) Msgsize() (s int) {
+	s = 1 + z.Extent.Msgsize() + z.First.Msgsize() + z.Last.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }
 
@@ -14049,107 +14089,6 @@ func (z *Outcome) Msgsize() (s int) {
 	} else {
 		s += z.Snapshot.Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Part) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o, err = z.Extent.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Extent")
-		return
-	}
-	o, err = z.First.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "First")
-		return
-	}
-	o, err = z.Last.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Last")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Offset)
-	o = msgp.AppendInt64(o, z.Bytes)
-	o = msgp.AppendBytes(o, (z.SHA256)[:])
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Extent.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Extent")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.First.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "First")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Last.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Last")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Offset")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bytes")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = msgp.ReadExactBytes(bts, (z.SHA256)[:])
-		if err != nil {
-			err = msgp.WrapError(err, "SHA256")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Part) Msgsize() (s int) {
-	s = 1 + z.Extent.Msgsize() + z.First.Msgsize() + z.Last.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }
 
@@ -20478,6 +20417,67 @@ func (z *TermStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TermStart) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TermUncertainty) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "By"
+	o = append(o, 0x82, 0xa2, 0x42, 0x79)
+	o = msgp.AppendDuration(o, z.By)
+	// string "Counted"
+	o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Counted)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TermUncertainty) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "By":
+			z.By, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "By")
+				return
+			}
+		case "Counted":
+			z.Counted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counted")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TermUncertainty) Msgsize() (s int) {
+	s = 1 + 3 + msgp.DurationSize + 8 + msgp.BoolSize
 	return
 }
 

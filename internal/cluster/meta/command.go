@@ -16,9 +16,9 @@ type Command struct {
 	Passed time.Time `msg:",omitempty"`
 	// Timers says what the nodes' own timers leave of some leases at Now.
 	Timers Remainders `msg:",omitempty"`
-	// Only format 3 has these: see [Doubt].
-	Doubt *Doubt    `msg:",omitempty"`
-	Epoch time.Time `msg:",omitempty"`
+	// Only format 3 has these: see [ClockUncertainty].
+	Doubt *ClockUncertainty `msg:",omitempty"`
+	Epoch time.Time         `msg:",omitempty"`
 	// KeepTables has the tables of every snapshot that ends from now on recorded, and partners' exports counted, which older logs do not expect.
 	KeepTables bool `msg:",omitempty"`
 	// Format is the version at which its proposer ran. A log must replay to the state that it first led to, so a rule that changes

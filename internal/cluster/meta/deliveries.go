@@ -59,7 +59,7 @@ func ownerIndex(name string) string { return deliveryIndexSpace + name + "\x00" 
 
 // recordDelivery takes an export that has just ended, and adds what is known of its download.
 func (m *Machine) recordDelivery(e *Export) {
-	if m.Format < 4 {
+	if m.Format < deliveriesSince {
 		return
 	}
 	if count := find(m.Sent, func(s Sent) bool { return s.ID == e.ID }); count != nil {
@@ -81,7 +81,7 @@ func (m *Machine) amendDelivery(id ExportID, sent int64, verified bool) {
 // amendSum takes in the SHA-256 of a copy that was finished after its export had ended. The first one stands.
 func (m *Machine) amendSum(id ExportID, sum string) {
 	e, ok := m.Export(id)
-	if m.Format < 5 || !ok || sum == "" || e.SHA256 != "" {
+	if m.Format < lateSumsSince || !ok || sum == "" || e.SHA256 != "" {
 		return
 	}
 	e.SHA256 = sum

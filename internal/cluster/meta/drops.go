@@ -65,7 +65,7 @@ func (h *ColumnHistory) dropAt(ts base.Timestamp) DropID {
 
 // noteDrop makes a drop the last of its name from now on. It forgets those that no pin needs.
 func (m *Machine) noteDrop(h *ColumnHistory, id DropID) {
-	if m.Format >= 5 {
+	if m.Format >= DropsSince {
 		h.Timeline = append(h.timeline(), DropSince{m.Catalog.Ceiling, id})
 		for len(h.Timeline) > 1 && !slices.ContainsFunc(m.Catalog.Pins, func(p Pin) bool { return p.TS < h.Timeline[1].Ceiling }) {
 			h.Timeline = h.Timeline[1:]
@@ -159,7 +159,7 @@ func (m *Machine) isGranted(table, column string) bool {
 
 // dropsToTake returns what the cluster learns from a backup's drops, as some of its loads are about to finish. Of two for one name, the later stands.
 func (m *Machine) dropsToTake(backup *Drops, loads []HiddenTable) (taken []Drop) {
-	if m.Format < 5 {
+	if m.Format < DropsSince {
 		return nil
 	}
 	unrelated := DropID(m.Catalog.Ceiling) // no backup has it yet, so each must ask

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -14,6 +15,7 @@ func (r *rig) records(space string) (count int) {
 }
 
 func TestEvictionsTakeBoundedRoom(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	r, nights := newRig(t), 1
 	r.expect("", Command{Format: base.LatestVersion})
 	r.expect("", nightly("nightly"))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -56,6 +57,7 @@ func grantedUnder(w WallClocks) *Machine {
 }
 
 func TestNoMinorityOfClocksLengthensOrEndsALease(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for _, voters := range []int{3, 5} {
 		for before, was := range everyReading(voters, 0) {
 			for _, outage := range []time.Duration{0, time.Hour - 10*time.Second, time.Hour + 10*time.Second, 2 * time.Hour} {

@@ -190,7 +190,7 @@ func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, nam
 		e.endWith(earlier)
 	}
 	m.size(&e, spec)
-	if m.Format >= 4 {
+	if m.Format >= exportTimesSince {
 		e.CreatedAt = c.WallTime
 	}
 	if named != nil {
@@ -307,7 +307,7 @@ func (m *Machine) withoutLongEnded(exports []Export) []Export {
 			continue
 		}
 		ended = append(ended, ranked{i, newer[e.Owner]})
-		if m.Format >= 4 {
+		if m.Format >= endedPerOwnerSince {
 			newer[e.Owner]++
 		}
 	}

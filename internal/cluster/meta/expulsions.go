@@ -61,7 +61,7 @@ func (m *Machine) giveUp(id base.NodeID) Result {
 	n := find(m.Catalog.Nodes, func(n Node) bool { return n.ID == id })
 	switch {
 	case n != nil:
-		if m.Format >= 5 && n.Role == StorageNode && n.Staying() && m.isThirdOfPair(id) {
+		if m.Format >= pairsShrinkSince && n.Role == StorageNode && n.Staying() && m.isThirdOfPair(id) {
 			m.Catalog.Replicas = m.staying() - 1
 		}
 		n.Lost, n.Draining, n.Presumed = true, true, false

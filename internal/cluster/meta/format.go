@@ -10,12 +10,16 @@ func (m *Machine) upgrade(to base.Version) {
 	}
 	m.Format = to
 	m.raiseVersion(to)
-	if from < 4 {
+	if from < stateSumSince {
 		m.beginSum()
-		m.dropDoubts()
+	}
+	if from < fixedLeasesSince {
+		m.dropUncertainty()
+	}
+	if from < grantsEndSince {
 		m.endOrphanedGrants()
 	}
-	if from < 5 && to >= 5 {
+	if from < allGrantsEndSince && to >= allGrantsEndSince {
 		m.endOutlivedGrants()
 	}
 	if from < FirstSentSince && to >= FirstSentSince {

@@ -58,7 +58,7 @@ func (m *Machine) vetGrants(k *Key) *Result {
 
 // lateGrant refuses a request that names a table or a column which has gone since it was sent. The name may be another's by now, or later. o may be nil.
 func (m *Machine) lateGrant(o *Origin, tables []string, grants []Grant) *Result {
-	if m.Format < 5 || o == nil {
+	if m.Format < lateRequestsSince || o == nil {
 		return nil
 	}
 	sent, grants := max(o.Sent, 0), slices.Clone(grants)
@@ -89,14 +89,14 @@ func (m *Machine) endGrants(format base.Version, matches func(k *Key, table stri
 		match := func(table string) bool { return matches(k, table) }
 		ending := func(g Grant) bool { return match(g.Table) }
 		switch {
-		case !slices.ContainsFunc(k.Tables, match) && !slices.ContainsFunc(k.Grants, ending), k.Role != Partner && format < 5:
+		case !slices.ContainsFunc(k.Tables, match) && !slices.ContainsFunc(k.Grants, ending), k.Role != Partner && format < allGrantsEndSince:
 			continue
 		case k.Role == Partner:
 			k.Tables, k.Grants = slices.DeleteFunc(slices.Clone(k.Tables), match), slices.DeleteFunc(slices.Clone(k.Grants), ending)
 		default:
 			k.Tables = base.MarkDeleted(k.Tables, match)
 		}
-		if format >= 5 {
+		if format >= allGrantsEndSince {
 			k.Revision++ // so a change that gives the old tag cannot put the name back
 		}
 		m.changed()
@@ -108,7 +108,7 @@ func (m *Machine) endGrants(format base.Version, matches func(k *Key, table stri
 // Nothing tells those from grants on tables that are yet to come, unless no table was ever deleted.
 func (m *Machine) endOrphanedGrants() {
 	if m.hasLostTables() {
-		m.endGrants(4, func(_ *Key, table string) bool { return m.table(table) == nil })
+		m.endGrants(grantsEndSince, func(_ *Key, table string) bool { return m.table(table) == nil })
 	}
 }
 
@@ -117,7 +117,7 @@ func (m *Machine) hasLostTables() bool { return int(m.Catalog.LastTable) > len(m
 // endOutlivedGrants ends the partners' grants whose tables have been deleted since their keys last changed, and which passed to later tables before format 4.
 // Until format 5, a reader's or writer's list was meant to pass on, so it keeps the tables that it has now.
 func (m *Machine) endOutlivedGrants() {
-	m.endGrants(5, func(k *Key, table string) bool {
+	m.endGrants(allGrantsEndSince, func(k *Key, table string) bool {
 		if m.table(table) == nil { // formats 1 and 2 kept no history, and a rotation hides a key's age
 			return m.hasLostTables()
 		}
@@ -127,5 +127,5 @@ func (m *Machine) endOutlivedGrants() {
 
 // lacksGrant reports whether a key may not export a table. The node that took the request may have checked a grant that has ended since.
 func (m *Machine) lacksGrant(k *Key, table string) bool {
-	return m.Format >= 4 && k != nil && !k.MayUse(table)
+	return m.Format >= grantsEndSince && k != nil && !k.MayUse(table)
 }

@@ -42,7 +42,7 @@ func (m *Machine) keepingDropped(k *Key, grants []Grant) []Grant {
 	for i, g := range grants {
 		var was Grant
 		set(&was, k.grantOn(g.Table))
-		if m.Format >= 5 {
+		if m.Format >= DroppedGrantsSince {
 			grants[i].Dropped = nil
 			for _, c := range was.Dropped {
 				if len(g.Slice.Columns) > 0 && slices.ContainsFunc(g.Dropped, func(named DroppedColumn) bool { return named.Name == c.Name }) {
@@ -82,7 +82,7 @@ func (m *Machine) lacksDroppedOf(k, was *Key, table string) bool {
 	case g == nil || len(g.Slice.Columns) == 0:
 		return false
 	case len(was.Granted(table).Columns) == 0:
-		return m.Format >= 5
+		return m.Format >= DroppedGrantsSince
 	default:
 		return len(g.Dropped) < len(was.grantOn(table).Dropped)
 	}

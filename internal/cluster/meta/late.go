@@ -30,7 +30,7 @@ func Superseded(table string, succeeded, sent base.Time) *base.Error {
 
 // supersededIn is [Superseded] for the tables that a request names. o may be nil.
 func (m *Machine) supersededIn(names []string, o *Origin) *Result {
-	if m.Format < 5 || o == nil {
+	if m.Format < lateRequestsSince || o == nil {
 		return nil
 	}
 	for i := range m.Catalog.Tables {

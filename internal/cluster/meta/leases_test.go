@@ -105,7 +105,7 @@ func TestTheUpgradeLeavesALeaseInDoubtToTheWallClocks(t *testing.T) {
 	r := newRig(t)
 	r.pin(at(0, export("e", "")))
 	r.term++
-	r.expect("", Command{Doubt: &Doubt{By: 2 * time.Hour}})
+	r.expect("", Command{Doubt: &ClockUncertainty{By: 2 * time.Hour}})
 	r.outage()
 	must.Equal(t, "the doubts", []any{r.Catalog.Doubt == nil, r.Catalog.Exports[0].Doubt}, []any{true, time.Duration(0)})
 	must.Equal(t, "before its expiry", r.answer(0, 0), "")

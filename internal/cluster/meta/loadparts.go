@@ -51,7 +51,7 @@ func (m *Machine) AnswerToPart(c *AddPart) *Result {
 func (m *Machine) addPart(c *AddPart) Result {
 	if m.AnswerToPart(c) == nil {
 		m.updateRanges(Range{Descriptor: c.Range})
-		if m.Format >= 5 { // a client of an earlier release renews too seldom for a hurried lease
+		if m.Format >= hurriedLoadsSince { // a client of an earlier release renews too seldom for a hurried lease
 			m.renewLoad(c.Load)
 		}
 	}
@@ -65,7 +65,7 @@ const hurriedLease = 45 * time.Second
 func (m *Machine) hurryLoadsOn(node base.NodeID) {
 	holdsNode := func(r Range) bool { _, on := r.Descriptor.On(node); return on && !r.HasBegun() }
 	for i := range m.Catalog.Loads {
-		if l := &m.Catalog.Loads[i]; m.Format >= 5 && slices.ContainsFunc(m.Ranges.Overlapping(base.TableSpan(l.Table.ID)), holdsNode) {
+		if l := &m.Catalog.Loads[i]; m.Format >= hurriedLoadsSince && slices.ContainsFunc(m.Ranges.Overlapping(base.TableSpan(l.Table.ID)), holdsNode) {
 			l.Deadline = min(l.Deadline, m.Now.Add(hurriedLease))
 		}
 	}
@@ -73,7 +73,7 @@ func (m *Machine) hurryLoadsOn(node base.NodeID) {
 
 // endLostLoads goes with a node's loss. A part that has no quorum without the lost nodes would pass for stored, so its load must begin again.
 func (m *Machine) endLostLoads() {
-	if m.Format < 5 {
+	if m.Format < hurriedLoadsSince {
 		return
 	}
 	remains := func(id base.NodeID) bool {

@@ -57,8 +57,8 @@ type State struct {
 	Former     []string      `msg:",omitempty"` // the tokens of all members that have been forgotten
 	LastKey    KeyID
 	GapTerm    uint64       `msg:",omitempty"` // of the last [Gap]
-	DoubtTerm  uint64       `msg:",omitempty"` // of the last [Doubt]
-	Epoch      time.Time    `msg:",omitempty"` // the last [Command.Epoch] from before any doubt that stands
+	DoubtTerm  uint64       `msg:",omitempty"` // of the last [ClockUncertainty]
+	Epoch      time.Time    `msg:",omitempty"` // the last [Command.Epoch] from before any uncertainty that stands
 	Sent       []Sent       `msg:",omitempty"` // the last leader's counts, for the next
 	KeepTables bool         `msg:",omitempty"` // see [Command]
 	Format     base.Version `msg:",omitempty"` // the highest that a command has had
@@ -185,7 +185,7 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	if c.Now != 0 { // a leader that has yet to set its clock cannot say whether there has been a gap
 		m.settleExpiries()
 	}
-	m.doubtLeases(term, c.Doubt)
+	m.addUncertainty(term, c.Doubt)
 	m.noteEpoch(c.Epoch)
 	c.DeleteSnapshot = m.ownName(c.DeleteSnapshot)
 	apply := m.dispatch

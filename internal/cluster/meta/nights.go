@@ -19,7 +19,7 @@ func pastScheduleKey(name string, last time.Time) string {
 
 // retire keeps a schedule that is being deleted.
 func (m *Machine) retire(s *Schedule) {
-	if m.Format >= 5 && s.HasFired() {
+	if m.Format >= pastSchedulesSince && s.HasFired() {
 		m.store.Set(pastScheduleKey(s.Name, s.Last), statemachine.Encode(nil, s))
 	}
 }
@@ -65,7 +65,7 @@ func (m *Machine) scheduleThatTook(snapshot string) (*Schedule, time.Time) {
 
 // ownName returns the name that a snapshot has, given one that a caller may use. The time in that of a schedule's snapshot may be in any zone.
 func (m *Machine) ownName(name string) string {
-	if name == "" || m.Format < 5 || m.liveSnapshot(name) != nil {
+	if name == "" || m.Format < pastSchedulesSince || m.liveSnapshot(name) != nil {
 		return name
 	}
 	if s, due := m.scheduleThatTook(name); s != nil && m.store.Get(endedSnapshotSpace+name) == nil {

@@ -65,7 +65,7 @@ func (m *Machine) join(n Node) Result {
 	// A new store at an old address means that the old store is gone. The leader has checked that the cluster can spare it.
 	for i := range m.Catalog.Nodes {
 		if old := &m.Catalog.Nodes[i]; old.Addr == n.Addr && !old.Lost {
-			old.Lost, old.Presumed = true, m.Format >= 4
+			old.Lost, old.Presumed = true, m.Format >= presumedLossSince
 		}
 	}
 	m.LastNode++
@@ -128,7 +128,7 @@ func (m *Machine) isDeserted(d base.Descriptor) bool {
 	stays := func(id base.NodeID) bool {
 		return slices.ContainsFunc(m.Catalog.Nodes, func(n Node) bool { return n.ID == id && n.Staying() })
 	}
-	return m.Format >= 4 && find(m.Catalog.Closing, hasID(table)) != nil && !m.Catalog.IsPinned(table) && !m.Catalog.MayBeRead(table) && !d.HasQuorum(stays)
+	return m.Format >= closingRangesGoSince && find(m.Catalog.Closing, hasID(table)) != nil && !m.Catalog.IsPinned(table) && !m.Catalog.MayBeRead(table) && !d.HasQuorum(stays)
 }
 
 func (m *Machine) forget(id base.NodeID, keepOut bool) {

@@ -181,7 +181,7 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 		return Result{}
 	case !deletes && !h.Exists && h.Deleted > c.Origin.Sent:
 		return Result{Err: tooLate(fmt.Sprintf("%s was deleted after this request was sent", s))}
-	case m.Format < 4 && c.CreateTable != nil && c.CreateTable.Known < h.Freed:
+	case m.Format < earlyCreatesSince && c.CreateTable != nil && c.CreateTable.Known < h.Freed:
 		return Result{Early: true}
 	case c.CreateSchedule != nil && m.squatter(c.CreateSchedule) != nil && m.Catalog.Schedule(c.CreateSchedule.Name) == nil:
 		return failure(base.AlreadyExists, "the live snapshot %q has a name that the schedule may need: delete it, or choose another name", m.squatter(c.CreateSchedule).Name)
@@ -194,7 +194,7 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 	if c.Outcome != nil {
 		result = Result{Err: c.Outcome.Err, Snapshot: c.Outcome.Snapshot}
 	}
-	if c.AlterTable != nil && result.Err == nil && m.Format >= 5 {
+	if c.AlterTable != nil && result.Err == nil && m.Format >= alteredTablesSince {
 		t := m.table(c.AlterTable.Name)
 		result.Altered = &Altered{t.Definition, t.ETag()}
 	}
@@ -206,7 +206,7 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 		m.noteRecent(c.Origin, s)
 		m.replayAnswer(c, &result)
 	}
-	if m.Catalog.Version != before || m.MustRecord(c.Origin, result) || m.Format < 5 && c.Origin.Doubted {
+	if m.Catalog.Version != before || m.MustRecord(c.Origin, result) || m.Format < RecordedRefusalsSince && c.Origin.Doubted {
 		m.noteDone(c.Origin, result, c.CreateKey)
 	}
 	return result
@@ -214,7 +214,7 @@ func (m *Machine) administer(term uint64, c *Command) Result {
 
 // MustRecord reports whether a result that has changed nothing may be given only once it is on record. o may be nil.
 func (m *Machine) MustRecord(o *Origin, r Result) bool {
-	return m.Format >= 5 && o != nil && o.Doubted && r.isOutcome() && !m.hasOutcome(o)
+	return m.Format >= RecordedRefusalsSince && o != nil && o.Doubted && r.isOutcome() && !m.hasOutcome(o)
 }
 
 // isOutcome is false for an answer that did not judge the request, and leaves it to be sent again.

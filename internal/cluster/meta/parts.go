@@ -26,10 +26,10 @@ type PartsID struct {
 	Encoder base.Encoder
 }
 
-//msgp:vartuple Part
+//msgp:vartuple ExportPart
 
-// Part describes some consecutive rows of an export, and the bytes that its encoder makes of them.
-type Part struct {
+// ExportPart describes some consecutive rows of an export, and the bytes that its encoder makes of them.
+type ExportPart struct {
 	base.Extent
 	First, Last base.Key // of its rows; empty if it has none
 	Offset      int64    // the sum of the lengths of the parts before it
@@ -38,13 +38,13 @@ type Part struct {
 }
 
 // End returns the offset of the next part.
-func (p *Part) End() int64 { return p.Offset + p.Bytes }
+func (p *ExportPart) End() int64 { return p.Offset + p.Bytes }
 
 // IsLast reports whether no part follows.
-func (p *Part) IsLast() bool { return p.Span.End == base.TableSpan(p.Span.Start.Table()).End }
+func (p *ExportPart) IsLast() bool { return p.Span.End == base.TableSpan(p.Span.Start.Table()).End }
 
 // Parts are consecutive.
-type Parts []Part
+type Parts []ExportPart
 
 // PartsReport adds to a list of parts. They follow from the rows alone, so any node may report them, and the first report stands.
 type PartsReport struct {
@@ -169,7 +169,7 @@ func (m *Machine) dropParts(ended []Export) {
 }
 
 // partHolding returns the part of an active export that holds an offset below its size.
-func (m *Machine) partHolding(e *Export, offset int64) *Part {
-	part := func(number int) *Part { return &m.Parts(PartsQuery{Of: e.PartsID(), From: number, Most: 1})[0] }
+func (m *Machine) partHolding(e *Export, offset int64) *ExportPart {
+	part := func(number int) *ExportPart { return &m.Parts(PartsQuery{Of: e.PartsID(), From: number, Most: 1})[0] }
 	return part(sort.Search(e.Parts, func(i int) bool { return part(i).End() > offset }))
 }

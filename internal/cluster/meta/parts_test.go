@@ -18,7 +18,7 @@ func parquetClaim(id ExportID, snapshot string, slice schema.Slice) Claim {
 func fourParts() (parts Parts) {
 	keys := []base.Key{base.RowKey(1, nil), base.RowKey(1, []byte("0")), base.RowKey(1, []byte("cc")), base.RowKey(1, []byte("cd")), base.RowKey(2, nil)}
 	for i := range 4 {
-		parts = append(parts, Part{Extent: base.Extent{Span: base.Span{Start: keys[i], End: keys[i+1]}}, Offset: 10 * int64(i), Bytes: 10})
+		parts = append(parts, ExportPart{Extent: base.Extent{Span: base.Span{Start: keys[i], End: keys[i+1]}}, Offset: 10 * int64(i), Bytes: 10})
 	}
 	return parts
 }

@@ -81,7 +81,7 @@ func (m *Machine) recipeFor(spec *ExportSpec, table base.TableID, ts base.Timest
 		return nil, nil, err
 	}
 	identity := selection.AppendIdentity([]byte(base.TableSpan(table).Start))
-	if m.Format >= 5 && len(r.Granted.Where) > 0 {
+	if m.Format >= hiddenConditionsSince && len(r.Granted.Where) > 0 {
 		// A shared measurement shows, since its export is active at once. So whether two are shared must not depend on what a hidden condition selects.
 		for _, slice := range []schema.Slice{r.Granted, r.Asked} {
 			alone, _ := selection.Source().Select(slice) // each has been checked

@@ -123,7 +123,7 @@ func (c *Catalog) EndedBy(plan []Recovery) (exports []ExportID, snapshots []stri
 
 // mayRecover reports whether a closing table's lost ranges can be recovered, for the sake of their outcomes. That would end its pins.
 func (m *Machine) mayRecover(closing Table) bool {
-	return m.Format >= 5 && m.Now < closing.Until && !m.Catalog.IsPinned(closing.ID)
+	return m.Format >= closingRecoveriesSince && m.Now < closing.Until && !m.Catalog.IsPinned(closing.ID)
 }
 
 // RecoverablePredecessors returns the tables that one has replaced, and whose ranges its transactions still ask for their outcomes.

@@ -15,7 +15,7 @@ const recentChanges = 256
 
 // noteRecent lists a change of some name whose retry, judged afresh, could act on a later state of that name. One that gives a tag cannot.
 func (m *Machine) noteRecent(o *Origin, s Subject) {
-	if m.Format == 5 && s != "" && o.Doubted && o.IfMatch == nil {
+	if m.Format == recentChangesFormat && s != "" && o.Doubted && o.IfMatch == nil {
 		m.Catalog.Recent = base.KeepLast(m.Catalog.Recent, recentChanges, o.ID)
 	}
 }
@@ -32,7 +32,7 @@ func (m *Machine) mayRepeatUnseenLoss(c *Command) *Result {
 		table, columns = c.AlterTable.Name, c.AlterTable.Change.Drop
 	}
 	t := m.table(table)
-	if m.Format != 5 || t == nil || !c.Origin.Doubted || c.Origin.IfMatch != nil || !slices.ContainsFunc(columns, func(column string) bool {
+	if m.Format != recentChangesFormat || t == nil || !c.Origin.Doubted || c.Origin.IfMatch != nil || !slices.ContainsFunc(columns, func(column string) bool {
 		exists := column == "" || slices.ContainsFunc(t.Definition.Columns, func(c schema.Column) bool { return c.Name == column })
 		return exists && m.store.Get(unseenLossKey(table, column)) != nil
 	}) {

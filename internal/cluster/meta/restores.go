@@ -56,10 +56,10 @@ func (m *Machine) beginRestore(c *BeginRestore) Result {
 		if refusal != nil {
 			return *refusal
 		}
-		if t := m.table(def.Name); m.Format >= 5 && t != nil {
+		if t := m.table(def.Name); m.Format >= DropsSince && t != nil {
 			l.Revived = m.otherColumns(c, drops, def, t.Definition)
 		}
-		if m.Format >= 5 {
+		if m.Format >= DropsSince {
 			l.Unlisted = m.unlistedIn(c, drops, def.Name)
 		}
 		earlier := find(m.Catalog.Loads, func(e HiddenTable) bool { return e.Restore == c.ID && e.ID.Table() == def.Name })
@@ -116,11 +116,11 @@ func (m *Machine) loadToRestore(c *BeginRestore, drops map[columnName]DropID, de
 		if l.Restore != c.ID || l.Table.Definition.Name != def.Name || m.obstacleTo(&l) != nil {
 			continue
 		}
-		if m.Format < 5 || refusal == nil && !l.emptiesColumnOf(def) {
+		if m.Format < DropsSince || refusal == nil && !l.emptiesColumnOf(def) {
 			return l, nil
 		}
 	}
-	if m.Format >= 5 && refusal == nil && (m.Catalog.Load(fresh.ID) != nil || m.hasFinished(fresh.ID)) { // a load's id is never used again
+	if m.Format >= lateRequestsSince && refusal == nil && (m.Catalog.Load(fresh.ID) != nil || m.hasFinished(fresh.ID)) { // a load's id is never used again
 		refusal = &Result{Err: tooLate("a duplicate of this request has begun the restore already")}
 	}
 	return fresh, refusal
@@ -176,7 +176,7 @@ func (m *Machine) finishRestore(c *FinishRestore) Result {
 		m.finishLoad(id)
 	}
 	m.takeDrops(drops)
-	if m.Format >= 5 && len(loads) > 0 {
+	if m.Format >= restoreDeparturesSince && len(loads) > 0 {
 		m.setDepartures(loads, nil)
 	}
 	m.expireSecrets()

@@ -17,7 +17,7 @@ func (m *Machine) isNew() bool { return int(m.Catalog.LastTable) == len(m.Catalo
 
 // takesSettingsWith reports whether the cluster would take settings if some loads finished now. Before format 5, it was enough that one had begun in a new cluster.
 func (m *Machine) takesSettingsWith(loads []HiddenTable) bool {
-	return m.isNew() || m.Format < 5 && slices.ContainsFunc(loads, isOfNewCluster)
+	return m.isNew() || m.Format < settingsOnlyIfNewSince && slices.ContainsFunc(loads, isOfNewCluster)
 }
 
 func isOfNewCluster(l HiddenTable) bool { return l.NewCluster }
@@ -65,7 +65,7 @@ func (m *Machine) takeSettings(c *FinishRestore, coming []Table, began base.Time
 	for _, s := range c.Schedules {
 		name := subject("schedule", s.Name)
 		s.Created = c.WallTime
-		if m.Catalog.Schedule(s.Name) != nil || m.Format >= 5 && m.history(name).Deleted > began {
+		if m.Catalog.Schedule(s.Name) != nil || m.Format >= lateRequestsSince && m.history(name).Deleted > began {
 			continue
 		}
 		if result := m.createSchedule(s); result.Err != nil {
@@ -81,7 +81,7 @@ func (m *Machine) takeSettings(c *FinishRestore, coming []Table, began base.Time
 	for _, name := range added {
 		m.noteChange(&Origin{}, name, false)
 	}
-	if m.Format >= 5 {
+	if m.Format >= lateRequestsSince {
 		m.setHistory(settingsSubject, History{Created: began, Exists: true})
 	}
 	if len(c.SigningKey) > 0 {

@@ -47,7 +47,7 @@ func (m *Machine) revoke(s Subject) { m.revokeIn(0, s) }
 // revokeIn is [Machine.revoke] for a change that concerns one table.
 func (m *Machine) revokeIn(table base.TableID, s Subject) {
 	m.noteRevocation()
-	if m.Format < 4 {
+	if m.Format < revocationsByNameSince {
 		return
 	}
 	m.Catalog.Revocations = slices.DeleteFunc(m.Catalog.Revocations, func(r Revocation) bool { return r.Subject == s && r.Table == table })

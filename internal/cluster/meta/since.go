@@ -66,7 +66,7 @@ func (m *Machine) vetSince(spec *ExportSpec, later *Snapshot, table base.TableID
 		return new(failure(base.BadRequest, `snapshot %q was taken after %q: "since" must name the earlier one`, s.Name, later.Name))
 	case *then != table:
 		return new(failure(base.BadRequest, "table %q was replaced between the snapshots %q and %q, so its changes are not known: take a whole copy", spec.Table, s.Name, later.Name))
-	case m.Format >= 5 && m.copiedUnderOtherGrant(spec, table, s):
+	case m.Format >= grantsOfCopiesSince && m.copiedUnderOtherGrant(spec, table, s):
 		return new(failure(base.BadRequest, "the key's grant on table %q has changed since it exported snapshot %q, so no changes lead from that copy: take a whole copy of a later snapshot", spec.Table, s.Name))
 	}
 	return m.vetDelay(spec, s)

@@ -26,7 +26,7 @@ func (s *Snapshot) grantKey(table base.TableID, owner string, n int) string {
 }
 
 func (m *Machine) beginCopies(s *Snapshot) {
-	if m.Format >= 5 {
+	if m.Format >= grantsOfCopiesSince {
 		m.store.Set(s.copiesKey(), []byte{1})
 	}
 }

@@ -71,7 +71,7 @@ func (m *Machine) recordEnd(s Snapshot, reason base.EndReason) {
 		return
 	}
 	m.store.Set(endedSnapshotSpace+s.Name, []byte(reason))
-	if s.Schedule != "" && reason != base.EndReleased && m.Format >= 4 {
+	if s.Schedule != "" && reason != base.EndReleased && m.Format >= evictionsSince {
 		m.noteEviction(s.Name)
 	}
 	if m.KeepTables {

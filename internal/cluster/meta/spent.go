@@ -23,20 +23,20 @@ func sortable(n uint64) string { return string(binary.BigEndian.AppendUint64(nil
 // setOutcome records the outcome of a key's request at a place.
 func (m *Machine) setOutcome(by KeyID, place string, done *Done) {
 	m.store.Set(place, statemachine.Encode(nil, done))
-	if m.Format >= 5 {
+	if m.Format >= outcomeSweepsSince {
 		m.store.Set(outcomeIndexSpace+sortable(uint64(by))+place, []byte{1})
 	}
 }
 
 func (m *Machine) noteDeletedKey(id KeyID) {
-	if m.Format >= 5 {
+	if m.Format >= outcomeSweepsSince {
 		m.store.Set(deletedKeySpace+sortable(uint64(m.Now.Add(spentAfter)))+sortable(uint64(id)), []byte{1})
 	}
 }
 
 // sweepOutcomes deletes some of those whose keys are long gone. before is the time of the last command.
 func (m *Machine) sweepOutcomes(before base.Time) {
-	if m.Format < 5 || m.Now/base.Time(sweepEvery) == before/base.Time(sweepEvery) {
+	if m.Format < outcomeSweepsSince || m.Now/base.Time(sweepEvery) == before/base.Time(sweepEvery) {
 		return
 	}
 	room, now := sweptAtOnce, sortable(uint64(m.Now))

@@ -65,7 +65,7 @@ func FirstReplicas(nodes, demoted []base.NodeID) (replicas []base.Replica) {
 func (m *Machine) newTable(def schema.Definition) Table {
 	m.Catalog.LastTable++
 	t := Table{ID: m.Catalog.LastTable, Definition: def}
-	if m.Format >= 4 {
+	if m.Format >= tableTimesSince {
 		t.Created = m.Now
 	}
 	return t
@@ -98,7 +98,7 @@ func (m *Machine) deleteTable(name string, closeFirst bool) Result {
 	m.forgetPredecessors(name)
 	m.Catalog.Closing = append(m.Catalog.Closing, *m.table(name))
 	m.Catalog.Tables = slices.DeleteFunc(m.Catalog.Tables, hasID(ids[0]))
-	if m.Format >= 4 {
+	if m.Format >= grantsEndSince {
 		m.endGrants(m.Format, func(_ *Key, table string) bool { return table == name })
 	}
 	if !closeFirst {

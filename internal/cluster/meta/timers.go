@@ -62,7 +62,7 @@ func (c *Catalog) remainders(now base.Time) (rs Remainders) {
 
 // Leases returns what was left of each lease at the last command. It has none before format 4, whose commands could lengthen them.
 func (m *Machine) Leases() Remainders {
-	if m.Format < 4 {
+	if m.Format < fixedLeasesSince {
 		return nil
 	}
 	return m.Catalog.remainders(m.Now)

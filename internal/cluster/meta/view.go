@@ -45,7 +45,7 @@ type OpenTable struct {
 // ParseRow is [schema.Table.ParseRow] for a row that is to be stored. It keeps to the limits of every release that the cluster may go back to.
 func (t *OpenTable) ParseRow(dst, object []byte) (schema.Row, error) {
 	row, err := t.Schema.ParseRow(dst, object)
-	if err == nil && t.version < 5 {
+	if err == nil && t.version < largerRowsSince {
 		err = t.Schema.CheckSizeAtVersion4(row[len(dst):])
 	}
 	return row, err

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // mark makes fewer than half of the nodes slow, and some of those ailing or behind.
@@ -55,6 +56,7 @@ func (c *cluster) settleAroundSlowNodes(seed uint64) {
 }
 
 func TestMovesOffSlowNodesKeepReplicasAndZonesWhateverTheMarks(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		c := newCluster(t, 4+random.IntN(9), 10+random.IntN(40), 2)

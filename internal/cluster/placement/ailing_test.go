@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 func (c *cluster) setAiling(ailing bool, nodes ...base.NodeID) {
@@ -25,6 +26,7 @@ func (c *cluster) lackingMajority() (ranges int) {
 }
 
 func TestNoRangeKeepsAMajorityOnAilingNodes(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for _, nodes := range []int{5, 7, 16, 24} {
 		for _, zones := range []int{0, 3} {
 			if zones > 0 && nodes < 7 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // settleObservers carries out plans until all observers are seeded and a plan is empty. It returns how many moves and seeds that took.
@@ -181,6 +182,7 @@ func TestThePartsOfALoadNeedNoMoveOfObservers(t *testing.T) {
 }
 
 func TestObserversSettleInPairsWhateverExportNodesDo(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 0))

@@ -22,7 +22,7 @@ func (l Liveness) State(d base.Descriptor, node base.NodeID) quorum.State {
 	case !l.Up[node] || l.isExpelled(d, node):
 		return quorum.Silent
 	case l.Unconfirmed[node][d.ID] && l.WentBack[node]:
-		return quorum.Doubted
+		return quorum.MaybeRolledBack
 	case l.Unconfirmed[node][d.ID]:
 		return quorum.Unconfirmed
 	}
@@ -78,7 +78,7 @@ func (l Liveness) Explain(d base.Descriptor) (o Outage) {
 	for _, member := range d.Replicas {
 		if node := member.ID.Node(); !member.Learner && !l.Up[node] {
 			o.Absent = append(o.Absent, node)
-		} else if !member.Learner && l.State(d, node) == quorum.Doubted {
+		} else if !member.Learner && l.State(d, node) == quorum.MaybeRolledBack {
 			o.WentBack = append(o.WentBack, node)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // life is a cluster that has grown as real ones do: by splits, and with moves that end in any order.
@@ -102,6 +103,7 @@ func (l *life) resize(by int) (copies, least int) {
 }
 
 func TestGrowingAndShrinkingCopyLittleMoreThanTheLeast(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for _, zones := range []int{0, 3} {
 		for seed, c := range []struct{ nodes, ranges, by int }{{4, 48, 4}, {5, 40, 1}, {8, 48, 1}, {12, 160, 3}, {18, 300, 6}, {24, 300, 1}, {48, 600, 8}} {
 			l := newLife(t, uint64(seed), zones, c.nodes, c.ranges)

@@ -102,6 +102,7 @@ func TestALostZoneIsRebuiltOnlyInZonesWithoutAReplica(t *testing.T) {
 }
 
 func TestOneNodeMoreOrLessMovesLittleAndNoStepCrowdsAZone(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	const perNode = 3 * 20
 	for seed := range uint64(10) {
 		c, random := newZonedCluster(t, perNode/3, 8, 8, 8), rand.New(rand.NewPCG(seed, 0))

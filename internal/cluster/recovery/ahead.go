@@ -62,28 +62,28 @@ func (c choice) broughtForward(key string, ahead []*Replica, pages []Page, later
 	if followed && !c.unknown && logged != nil && logged.Range == c.from.Descriptor.ID && logged.Index <= c.from.Index {
 		return c
 	}
-	row, all, doubted := c.versions, slices.Clip(c.versions), c.unknown
+	row, all, tainted := c.versions, slices.Clip(c.versions), c.unknown
 	exceeds := func(version []byte) bool { return len(row) == 0 || later(version, row[0]) }
 	for i := range pages {
 		stored, shadowed, _ := pages[i].find(key)
 		if u := pages[i].unsure(key); u != nil {
 			all = withVersions(all, u.Versions)
 		} else if stored != nil && exceeds(stored[0]) && (i == 0 || logged != nil || len(c.versions) > 0) { // or else the furthest judges whether it exists
-			row, doubted = stored, c.unknown || shadowed || c.from.locks(key)
+			row, tainted = stored, c.unknown || shadowed || c.from.locks(key)
 		}
 		all = withVersions(all, stored)
 	}
 	stored, _, certain := pages[0].find(key)
 	switch {
 	case !followed && (!certain || stored == nil && (len(row) > 0 || c.from.locks(key))): // an archive does not say where it has bad blocks
-		doubted = true
+		tainted = true
 	case logged != nil:
-		doubted = doubted || exceeds(logged.Latest)
+		tainted = tainted || exceeds(logged.Latest)
 	case certain && stored == nil: // it has been deleted, unless its insertion has left the log
-		doubted = doubted || len(row) > 0
+		tainted = tainted || len(row) > 0
 	}
 	switch {
-	case doubted:
+	case tainted:
 		return choice{versions: all, unknown: true, from: ahead[0]}
 	case len(row) > 0 && (len(c.versions) == 0 || later(row[0], c.versions[0])):
 		return choice{versions: row, from: ahead[0]}

@@ -15,7 +15,7 @@ type Assembly struct {
 	State     *ranges.Rebuild
 	// Set gets the rows in order, and then the outcomes by which repeats are known.
 	Set func(key string, value []byte) error
-	// SetAside gets the versions of the rows that a bad block leaves in doubt.
+	// SetAside gets the versions of the rows that a bad block leaves tainted.
 	SetAside func(value []byte) error
 }
 
@@ -58,7 +58,7 @@ func (a Assembly) copyRows() (map[base.Key]*Replica, error) {
 	for _, s := range a.Stretches {
 		read := func(c *Replica, start, end string) (Page, error) {
 			page, err := a.Read(c, start, end)
-			page.Checked = page.Checked || !c.doubts(s.Start)
+			page.Checked = page.Checked || !c.isTainted(s.Start)
 			return page, err
 		}
 		in := ranges.RowsOf(s.Span)

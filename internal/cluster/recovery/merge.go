@@ -56,10 +56,10 @@ func merge(read Reader, replicas []*Replica, ahead int, start, end string, later
 
 // choose asks the replicas down to the first that is certain of a record or of its absence. That one decides, unless the record may have changed since:
 // if a later entry names it, or if that replica has a prepared write to it, whose commit would name no row.
-// If none can be certain, as without a state, the latest version stands, unless it is from a replica that lags or some replica doubts it.
+// If none can be certain, as without a state, the latest version stands, unless it is from a replica that lags or it is tainted on some replica.
 func choose(key string, replicas []*Replica, pages []Page, later func(a, than []byte) bool) choice {
 	var latest, guessed [][]byte // one at most of the first
-	var doubted, checked bool
+	var tainted, checked bool
 	var unsure []*Unsure
 	best := replicas[0]
 	for i, c := range replicas {
@@ -75,16 +75,16 @@ func choose(key string, replicas []*Replica, pages []Page, later func(a, than []
 			return choice{versions: own, from: c}
 		case own == nil:
 		case latest == nil || later(own[0], latest[0]):
-			latest, doubted, checked = own, shadowed || !level, page.Checked
-		case page.Checked && level && !later(latest[0], own[0]) && (!checked || doubted):
-			doubted, checked = shadowed, true
+			latest, tainted, checked = own, shadowed || !level, page.Checked
+		case page.Checked && level && !later(latest[0], own[0]) && (!checked || tainted):
+			tainted, checked = shadowed, true
 		}
 		if certain {
 			break
 		}
 	}
 	stands := func(u *Unsure) bool { return len(u.Latest) == 0 || later(u.Latest, latest[0]) }
-	c := choice{versions: latest, unknown: latest == nil || doubted || slices.ContainsFunc(unsure, stands) || best.locks(key), from: best}
+	c := choice{versions: latest, unknown: latest == nil || tainted || slices.ContainsFunc(unsure, stands) || best.locks(key), from: best}
 	if c.unknown {
 		c.versions = withVersions(c.versions, guessed)
 	}

@@ -130,7 +130,7 @@ func (s Situation) isLost(d base.Descriptor, replicas []Replica) bool {
 		}
 	}
 	unreadable := func(part Stretch) bool {
-		return !slices.ContainsFunc(part.Replicas, func(c *Replica) bool { return !c.doubts(part.Start) })
+		return !slices.ContainsFunc(part.Replicas, func(c *Replica) bool { return !c.isTainted(part.Start) })
 	}
 	return !d.HasQuorum(s.runs(d)) || !slices.ContainsFunc(members, func(c Replica) bool { return !c.Stuck }) ||
 		slices.ContainsFunc(Stretches(d.Span, members), unreadable)

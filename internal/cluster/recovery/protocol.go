@@ -17,8 +17,8 @@ type Replica struct {
 	Stuck       bool
 	Observer    bool
 	Damaged     bool        // its store has a bad block somewhere
-	Doubtful    []base.Span // where that hides rows
-	// Stateless says that it is only rows, whose replica's state was in a bad block. Its descriptor has nothing but a span, all of which is doubtful.
+	Doubtful    []base.Span // where that taints rows
+	// Stateless says that it is only rows, whose replica's state was in a bad block. Its descriptor has nothing but a span, all of which is tainted.
 	Stateless bool
 	// States has its own state, and those of the ranges that its log splits off. It is sent only to a founder.
 	States [][]byte `msg:",omitempty"`
@@ -80,14 +80,14 @@ type Page struct {
 	Next   string // the key at which to go on
 	// Shadowed has, in order, those of the keys whose records a bad block may have replaced.
 	Shadowed []string `msg:",omitempty" since:"5"`
-	// Checked says that the page has rows, and names all that are in doubt.
+	// Checked says that the page has rows, and names all that are tainted.
 	Checked bool `msg:",omitempty" since:"5"`
 	// Hidden has the intervals in which a bad block may have had other rows. Deleted has, in order, the keys there that are known to have none.
 	Hidden  []Interval `msg:",omitempty" since:"5"`
 	Deleted []string   `msg:",omitempty" since:"5"`
 	// Unsure is in key order, and overrides the other fields.
 	Unsure []Unsure `msg:",omitempty" since:"5"`
-	// Log has the entry after which the replica's log begins, and then the last entry of each term. No entry there names a row that is in doubt, but for the Unsure.
+	// Log has the entry after which the replica's log begins, and then the last entry of each term. No entry there names a row that is tainted, but for the Unsure.
 	Log []Entry `msg:",omitempty" since:"5"`
 }
 

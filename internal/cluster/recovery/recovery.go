@@ -43,18 +43,18 @@ type Stretch struct {
 	Ahead []*Replica
 }
 
-func (c *Replica) doubts(key base.Key) bool {
+func (c *Replica) isTainted(key base.Key) bool {
 	return slices.ContainsFunc(c.Doubtful, func(s base.Span) bool { return s.Contains(key) })
 }
 
 // Whole reports whether the best replica can read all of the stretch, and none has come further.
 func (s Stretch) Whole() bool {
-	return len(s.Replicas) > 0 && !s.Replicas[0].doubts(s.Start) && len(s.Ahead) == 0
+	return len(s.Replicas) > 0 && !s.Replicas[0].isTainted(s.Start) && len(s.Ahead) == 0
 }
 
 // Sources returns the replicas that its rows come from: all down to the first that can read all of it, and then those that are ahead.
 func (s Stretch) Sources() []*Replica {
-	return s.downTo(func(c *Replica) bool { return !c.doubts(s.Start) })
+	return s.downTo(func(c *Replica) bool { return !c.isTainted(s.Start) })
 }
 
 // downTo returns the replicas down to the first that is enough, and then those that are ahead.
@@ -84,7 +84,7 @@ func Stretches(span base.Span, replicas []Replica) (all []Stretch) {
 			}
 		}
 		slices.SortFunc(s.Replicas, func(a, b *Replica) int {
-			return cmp.Or(compare(*a, *b), compareEnds(b.marksOf(b.Of), a.marksOf(a.Of)), oneIf(a.doubts(start))-oneIf(b.doubts(start)), cmp.Compare(a.Node, b.Node))
+			return cmp.Or(compare(*a, *b), compareEnds(b.marksOf(b.Of), a.marksOf(a.Of)), oneIf(a.isTainted(start))-oneIf(b.isTainted(start)), cmp.Compare(a.Node, b.Node))
 		})
 		s.Ahead = aheadAmong(s.Replicas)
 		all = append(all, s)

@@ -149,6 +149,24 @@ func TestAReadLooksBeyondALeaderThatHasHung(t *testing.T) {
 	}
 }
 
+func TestALateReadSeldomAsksAroundALeaderThatServesOthers(t *testing.T) {
+	const late = 4 * readTime
+	var asked atomic.Int32
+	r := routerTo(t, func(respond func(response)) { time.AfterFunc(late, func() { respond(someRow) }) }, func(respond func(response)) {
+		asked.Add(1)
+		respond(response{Status: elsewhere})
+	})
+	r.serving.of(1).Store(new(time.Now().Add(time.Hour)))
+	began := time.Now()
+	got, err := r.fetch(someKey)
+	if most := int32(time.Since(began) / readTime); string(got.Row) != "row" || err != nil || asked.Load() > most {
+		t.Errorf("the read gave %+v and %v, after asking the follower %d times", got, err, asked.Load())
+	}
+	if noted := *r.serving.of(1).Load(); noted.Before(began) || noted.After(time.Now()) {
+		t.Errorf("the leader's answer was noted at %v", noted)
+	}
+}
+
 func TestACommandThatIsTooLargeIsNotTriedAgain(t *testing.T) {
 	r := routerTo(t, func(respond func(response)) { respond(response{Status: tooLarge}) })
 	for _, size := range []int{1, transport.MaxBody} { // refused by the leader, and by the transport

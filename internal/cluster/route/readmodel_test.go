@@ -40,7 +40,7 @@ const (
 	learnerAnswers        flaw = "a demoted voter counts"
 	oneSideOfJoint        flaw = "a joint range asks only its new voters"
 	oneOfFive             flaw = "one follower is always enough"
-	ignoresCommitted      flaw = "the leader has not applied a committed split or change"
+	ignoresCommitted      flaw = "the leader has not applied a committed split"
 	metaGroupOnly         flaw = "a deletion needs only the meta group"
 	plainMajority         flaw = "a deletion counts an unconfirmed voter as confirmed"
 	answersUnbriefed      flaw = "a node with no catalog says that nothing was deleted"
@@ -312,7 +312,7 @@ func (m model) ask(s state, to step) {
 		next.asked, next.generation, next.agreed = true, generation, nodeSet(0).with(0)
 		to("has its followers asked", 0, next)
 	}
-	current := s.applied == s.committed || m.flaw == ignoresCommitted
+	current := m.hasSplit(s.applied) == m.hasSplit(s.committed) || m.flaw == ignoresCommitted
 	if s.asked && s.nodes[0].shown == 1 && current && (s.generation == s.applied || m.flaw == anyGeneration) {
 		s.ready = true
 		to("takes itself to lead", 0, s)

@@ -37,7 +37,7 @@ var errInDoubt = errors.New("the row is in doubt")
 func (r *Router) Read(ctx context.Context, key base.Key) (Reading, error) {
 	got, err := r.readOnce(ctx, key)
 	if errors.Is(err, errInDoubt) { // it waits apart, so that it holds up no read of the range's other rows
-		got, _, err = r.doubtful.Read(ctx, r.laneOf(key), key, func(ctx context.Context) (Reading, error) { return r.outlastDoubt(ctx, key) })
+		got, _, err = r.inDoubtReads.Read(ctx, r.laneOf(key), key, func(ctx context.Context) (Reading, error) { return r.outlastDoubt(ctx, key) })
 	}
 	if err != nil {
 		return Reading{}, readFailure(err)

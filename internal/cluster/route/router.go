@@ -45,8 +45,9 @@ type Router struct {
 	looking  *semaphore.Weighted
 	bulk     bulkRoom
 	silences silences
+	serving  serving
 
-	forwarded, doubtful readLanes
+	forwarded, inDoubtReads readLanes
 }
 
 type readLanes = lanes.Lanes[base.Key, Reading]
@@ -57,8 +58,8 @@ func New(ranges *Map, host *replica.Host, book *Book) *Router {
 	return &Router{
 		Map: ranges, Workers: new(wait.Workers), host: host, book: book, bulk: newBulkRoom(host.Memory), reserver: newReserver(host.Node, ranges, book, host.Memory),
 		reading: semaphore.NewWeighted(readSlots), looking: semaphore.NewWeighted(querySlots),
-		forwarded: readLanes{Limits: lanes.Limits{Fetches: readsPerRange, FetchesOfKey: readsPerKey, Waiting: waiting, Patience: readPatience}},
-		doubtful:  readLanes{Limits: lanes.Limits{Fetches: readsPerRange, FetchesOfKey: 1, Waiting: waiting, Patience: readPatience}},
+		forwarded:    readLanes{Limits: lanes.Limits{Fetches: readsPerRange, FetchesOfKey: readsPerKey, Waiting: waiting, Patience: readPatience}},
+		inDoubtReads: readLanes{Limits: lanes.Limits{Fetches: readsPerRange, FetchesOfKey: 1, Waiting: waiting, Patience: readPatience}},
 	}
 }
 
@@ -116,6 +117,9 @@ func (r *Router) ask(node base.NodeID, c *call, done func(response)) {
 		} else if c.Action == actPreview {
 			r.host.Delays.Note(delays.Show, time.Since(began), node, c.rangeID)
 		}
+		if resp.Status == answered && c.method() == MethodRead {
+			r.serving.note(node)
+		}
 		if resp.Hint != nil {
 			r.Map.Update(*resp.Hint)
 		}
@@ -164,6 +168,7 @@ func recycle(buffer *[]byte) {
 //
 // A harmless call waits readTime for a node, and then asks others too. It still takes
 // that node's answer, so a slow link costs time, and a node that has hung costs little.
+// While the leader that has a read is serving others, the read asks around only once in each readTime.
 func (r *Router) do(ctx context.Context, c *call, patience time.Duration) ([]byte, error) {
 	type try struct {
 		node base.NodeID
@@ -192,7 +197,11 @@ func (r *Router) do(ctx context.Context, c *call, patience time.Duration) ([]byt
 					c.asked = t.node
 					return body, err
 				}
-				rest()
+				if r.awaitsBusyLeader(c, open) {
+					next.Reset(readTime)
+				} else {
+					rest()
+				}
 				continue
 			case <-next.C:
 			}

@@ -141,28 +141,28 @@ func (a *attempt) prepareAll(ctx context.Context, patience time.Duration, batche
 
 // decide asks the meta group to commit, and acts on the verdict that stands. Once a request may have been heard, only a verdict frees the locks.
 func (a *attempt) decide(ctx context.Context, request meta.VerdictRequest) (base.Timestamp, error) {
-	for began, doubt := a.cluster.Now(), false; ; doubt = true {
+	for began, ambiguous := a.cluster.Now(), false; ; ambiguous = true {
 		verdict, repeated, err := a.cluster.AskVerdict(ctx, request)
 		a.oracleLost.Store(err != nil)
-		doubt = doubt || repeated
+		ambiguous = ambiguous || repeated
 		switch {
 		case err == nil && verdict.TS != 0:
 			a.round = min(a.round, a.since(began)) // the slower may have waited for an election
-			return a.apply(ctx, verdict.TS, !doubt)
+			return a.apply(ctx, verdict.TS, !ambiguous)
 		case err == nil:
-			a.doubt = a.doubt || doubt && verdict.TooOld
+			a.ambiguous = a.ambiguous || ambiguous && verdict.TooOld
 			a.withdraw(ctx)
 			if verdict.Refusal != nil {
 				return 0, a.refuse(verdict.Refusal)
 			}
 			return a.retry(errGivenUp)
-		case !doubt && errors.Is(err, ErrNotApplied):
+		case !ambiguous && errors.Is(err, ErrNotApplied):
 			a.withdraw(ctx)
 			return a.retry(err)
 		}
 		a.end(a.id)
 		if a.cluster.Sleep(ctx, retryPause) != nil { // its ranges may reach the meta group when we cannot
-			a.doubt = true
+			a.ambiguous = true
 			return a.retry(err)
 		}
 	}

@@ -39,9 +39,9 @@ type transaction struct {
 	// receipts are the keys under which its tables keep its outcome, if it has a repeat.
 	receipts []base.Key
 
-	// doubt says that an attempt may have committed without our hearing of it.
+	// ambiguous says that an attempt may have committed without our hearing of it.
 	// Only the record under repeat can then tell, so without one there are no more attempts.
-	doubt bool
+	ambiguous bool
 	// troubled is a key that was locked by another, or had no leader. The next attempt tries it before locking other keys.
 	troubled     base.Key
 	lockConflict ranges.LockConflict // what the last attempt was refused
@@ -102,7 +102,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 			return 0, err
 		}
 	}
-	for backoff := time.Millisecond; !t.doubt || t.repeat != ""; backoff = min(2*backoff, maxBackoff) {
+	for backoff := time.Millisecond; !t.ambiguous || t.repeat != ""; backoff = min(2*backoff, maxBackoff) {
 		if ts, err := t.twoPhase(ctx); !errors.Is(err, errRetry) {
 			return ts, err
 		}
@@ -138,7 +138,7 @@ func (t *transaction) hopeless(ops []Op) error {
 
 func (t *transaction) giveUp() error {
 	switch {
-	case t.doubt:
+	case t.ambiguous:
 		return base.Errorf(base.OutcomeUnknown, "the transaction may have committed: %v", t.obstacle)
 	case errors.Is(t.obstacle, errCrowded), errors.Is(t.obstacle, ErrSwamped):
 		return base.Errorf(base.Busy, "the transaction was not committed: %v", t.obstacle)
@@ -164,7 +164,7 @@ func (t *transaction) recheck() error {
 
 // refuse returns the answer for a transaction that its node will not go on with, or nil if there is no reason.
 func (t *transaction) refuse(reason error) error {
-	if reason == nil || !t.doubt {
+	if reason == nil || !t.ambiguous {
 		return reason
 	}
 	t.obstacle = reason
@@ -207,7 +207,7 @@ func (t *transaction) onePhase(ctx context.Context) (base.Timestamp, error) {
 	})[0]
 	switch {
 	case reply.Err != nil:
-		t.doubt = !errors.Is(reply.Err, ErrNotApplied)
+		t.ambiguous = !errors.Is(reply.Err, ErrNotApplied)
 		return t.retry(reply.Err)
 	case reply.Status == ranges.OK:
 		return ts, nil
@@ -299,7 +299,7 @@ func (t *transaction) applyAt(ctx context.Context, untold []base.Span, commit ra
 		err = Broadcast(ctx, t.cluster, waiting, ranges.Command{Commit: &await}, nil)
 	}
 	if err != nil {
-		t.doubt, t.obstacle = true, err
+		t.ambiguous, t.obstacle = true, err
 		return 0, t.giveUp()
 	}
 	return commit.TS, nil

@@ -116,7 +116,7 @@ func (t *transaction) hasWaitedEnough(atFront bool) bool {
 	if atFront {
 		limit = max(limit+frontGrace, frontRounds*t.round)
 	}
-	return t.lockWait > 0 && !t.doubt && t.cluster.Now().Sub(t.began) > limit
+	return t.lockWait > 0 && !t.ambiguous && t.cluster.Now().Sub(t.began) > limit
 }
 
 func (t *transaction) leaveLine() {

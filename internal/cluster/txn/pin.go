@@ -12,7 +12,7 @@ import (
 
 // Arm tells every range of some tables of an instant that the oracle has not reached yet.
 func Arm(ctx context.Context, cluster Cluster, version base.Version, ts base.Timestamp, tables []base.TableID) error {
-	arm := ranges.Command{Arm: ts, Cuts: true, OneShelf: true, CountsDropped: version >= 5, Undo: version >= ranges.UndoSince}
+	arm := ranges.Command{Arm: ts, Cuts: true, OneShelf: true, CountsDropped: version >= ranges.CountsDroppedSince, Undo: version >= ranges.UndoSince}
 	return Broadcast(ctx, cluster, tableSpans(tables), arm, nil)
 }
 

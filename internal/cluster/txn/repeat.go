@@ -46,7 +46,7 @@ func (a *attempt) fail(ctx context.Context) (base.Timestamp, error) {
 		return 0, a.failure
 	}
 	if a.failure.Code == base.TableNotFound { // this does not settle the transaction, since a table of that name may be created again
-		if a.doubt {
+		if a.ambiguous {
 			a.obstacle = a.failure
 			return 0, a.giveUp()
 		}

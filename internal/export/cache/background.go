@@ -22,8 +22,10 @@ type BackgroundWriter struct {
 	owed time.Duration
 }
 
-// WriteAt puts p at an offset of a file.
+// WriteAt puts p at an offset of a file. Even without live traffic it hands all of that on to the disk, since
+// the kernel would otherwise gather gigabytes, and write them ahead of the logs' syncs once traffic has begun.
 func (w *BackgroundWriter) WriteAt(ctx context.Context, f *os.File, p []byte, at int64) error {
+	defer startWriteBack(f, at, len(p))
 	for step := range slices.Chunk(p, diskStep) {
 		if err := w.writeStep(ctx, f, step, at); err != nil {
 			return err

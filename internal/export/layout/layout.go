@@ -51,8 +51,8 @@ func InstantOf(e *meta.Export) Instant { return Instant{e.TS, e.Table, e.RecipeI
 // Whole returns the instant without its recipe.
 func (at Instant) Whole() Instant { return Instant{TS: at.TS, Table: at.Table} }
 
-// part names a tiling: the sections of an instant or, if section is set, the pieces of the section that starts there.
-type part struct {
+// tilingKey names a tiling: the sections of an instant or, if section is set, the pieces of the section that starts there.
+type tilingKey struct {
 	Instant
 	section   base.Key
 	recounted base.Revision // see [Layouts.Recounted]
@@ -63,12 +63,12 @@ type Layouts struct {
 	source   Source
 	flights  singleflight.Group
 	sections sync.Map // instant to *tiling
-	pieces   *lru.Cache[part, *Tiling]
+	pieces   *lru.Cache[tilingKey, *Tiling]
 }
 
 // New returns layouts that ask source for what they lack.
 func New(source Source, scale memory.Scale) *Layouts {
-	pieces, err := lru.New[part, *Tiling](scale.Count(keptSections))
+	pieces, err := lru.New[tilingKey, *Tiling](scale.Count(keptSections))
 	if err != nil {
 		panic(err) // the size is above zero
 	}
@@ -81,19 +81,19 @@ func (l *Layouts) Sections(ctx context.Context, at Instant, whole base.Extent) (
 		return t.(*Tiling), nil
 	}
 	list := func(ctx context.Context) ([]base.Extent, error) { return l.source.Sections(ctx, at) }
-	return l.fetch(ctx, part{Instant: at}, tilerOf(whole, list), func(t *Tiling) { l.sections.Store(at, t) })
+	return l.fetch(ctx, tilingKey{Instant: at}, tilerOf(whole, list), func(t *Tiling) { l.sections.Store(at, t) })
 }
 
 // Pieces returns the pieces of one section of an instant.
 func (l *Layouts) Pieces(ctx context.Context, at Instant, section base.Extent) (*Tiling, error) {
 	list := func(ctx context.Context) ([]base.Extent, error) { return l.source.Pieces(ctx, at, section) }
-	return l.ofSection(ctx, part{Instant: at, section: section.Span.Start}, tilerOf(section, list))
+	return l.ofSection(ctx, tilingKey{Instant: at, section: section.Span.Start}, tilerOf(section, list))
 }
 
 // Recounted returns other pieces of a section, some of which list has counted by other columns than the write path did. So list must have checked their totals.
 // They suit rows that are read with the columns of some later revision than the first.
 func (l *Layouts) Recounted(ctx context.Context, at Instant, section base.Span, readAs base.Revision, list func(context.Context) ([]base.Extent, error)) (*Tiling, error) {
-	return l.ofSection(ctx, part{at, section.Start, readAs}, func(ctx context.Context) (*Tiling, error) {
+	return l.ofSection(ctx, tilingKey{at, section.Start, readAs}, func(ctx context.Context) (*Tiling, error) {
 		extents, err := list(ctx)
 		if err != nil {
 			return nil, err
@@ -110,7 +110,7 @@ func Sum(extents []base.Extent) (sum base.Totals) {
 	return sum
 }
 
-func (l *Layouts) ofSection(ctx context.Context, key part, build tiler) (*Tiling, error) {
+func (l *Layouts) ofSection(ctx context.Context, key tilingKey, build tiler) (*Tiling, error) {
 	if t, ok := l.pieces.Get(key); ok {
 		return t, nil
 	}
@@ -138,7 +138,7 @@ func (l *Layouts) Expect(ctx context.Context, at Instant, section base.Extent) {
 }
 
 // fetch builds a tiling. Concurrent callers share one request, which continues even if a caller gives up.
-func (l *Layouts) fetch(ctx context.Context, key part, build tiler, keep func(*Tiling)) (*Tiling, error) {
+func (l *Layouts) fetch(ctx context.Context, key tilingKey, build tiler, keep func(*Tiling)) (*Tiling, error) {
 	result := l.flights.DoChan(fmt.Sprintf("%d %d %x %x %d", key.TS, key.Table, key.Recipe, key.section, key.recounted), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
 		defer cancel()

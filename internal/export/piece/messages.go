@@ -10,7 +10,7 @@ import (
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:replace digest.Hash with:digestBytes
 //msgp:shim Entitlement as:uint64 using:uint64/Entitlement
-//msgp:vartuple Request Offer Change Result Contents Tally Tag Run Further Part Encoded
+//msgp:vartuple Request Offer Change Result Contents Tally Tag Run Further PartRequest Encoded
 
 // Entitlement is the earliest instant whose rows a client may be sent, besides those of its export.
 // The zero value allows none, so that client is never sent patches.
@@ -49,7 +49,7 @@ type Request struct {
 	Since base.Timestamp
 	Gain  int64
 
-	Part Part
+	Part PartRequest
 
 	Rank uint8 // the asker's [wait.Rank]
 
@@ -65,8 +65,8 @@ type Request struct {
 	Question [16]byte `msg:"-"` // likewise
 }
 
-// Part asks for the request's span as a part, or for a chunk of that, unless it has no encoder.
-type Part struct {
+// PartRequest asks for the request's span as a part, or for a chunk of that, unless it has no encoder.
+type PartRequest struct {
 	Encoder base.Encoder
 	Totals  base.Totals
 	IsFirst bool     // of its export

@@ -48,7 +48,7 @@ func (r *job) convert(ctx context.Context, block []byte, keys *indexCursor) erro
 	if err != nil {
 		return err
 	}
-	r.out.Frames, r.out.Index = piece.SpareFrames.Grow(r.out.Frames, 0), piece.SpareIndexes.Grow(r.out.Index, 0)
+	r.takeSpares()
 	for rest := text; len(rest) > 0; keys.pass(untilRow, nil) {
 		key, ok := keys.key()
 		n := schema.RowLen(r.req.Format, rest)

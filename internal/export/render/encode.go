@@ -40,7 +40,7 @@ func (n *Renderer) Encode(
 	case base.Parquet:
 		parquet := spareParquetWriters.Get().(*parquetfile.PartWriter)
 		defer spareParquetWriters.Put(parquet)
-		w, err = parquet, parquet.Begin(parquetfile.Part{Table: table, Totals: req.Part.Totals, Labels: labelsOf(table, req.TS), GiveWay: n.pacer.GiveWay})
+		w, err = parquet, parquet.Begin(parquetfile.PartSpec{Table: table, Totals: req.Part.Totals, Labels: labelsOf(table, req.TS), GiveWay: n.pacer.GiveWay})
 	case base.Zstd:
 		text := spareZstdWriters.Get().(*zstdWriter)
 		defer spareZstdWriters.Put(text)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -19,6 +18,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/memory"
+	"github.com/quarrytide/tidemark/internal/system/threads"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -27,6 +27,9 @@ const BlockBytes = 32 << 10
 
 // giveWayBytes is how much text is made between two calls of [pace.Pacer.GiveWay], which takes about 50 µs.
 const giveWayBytes = 8 << 10
+
+// A piece's frames are mostly shorter than its text by more than usualShrinking, and an entry of its index is mostly shorter than usualEntryBytes.
+const usualShrinking, usualEntryBytes = 4, 40
 
 // errSurplus stops a scan that could otherwise fill any amount of memory.
 var errSurplus = errors.New("the replica holds more bytes than its totals say")
@@ -54,7 +57,7 @@ const mostSlots, lostSlots = 32, 2
 
 // Slots returns how many pieces a node scans at once, or compares at once.
 func Slots(scale memory.Scale) int64 {
-	return min(int64(max(1, runtime.GOMAXPROCS(0)-1)), scale.Less(mostSlots, lostSlots))
+	return min(int64(max(1, threads.Cores()-1)), scale.Less(mostSlots, lostSlots))
 }
 
 // Render scans this node's replica, and appends to b the rows from req.From up to the piece's end
@@ -178,9 +181,19 @@ func (r *job) run(ctx context.Context, rows Rows) (res piece.Result, err error) 
 	if r.req.Stored {
 		return r.copyRows(ctx)
 	}
-	r.out.Frames, r.out.Index = piece.SpareFrames.Grow(r.out.Frames, 0), piece.SpareIndexes.Grow(r.out.Index, 0)
+	r.takeSpares()
 	err = r.renderAfresh(ctx)
 	return r.finish(piece.Result{}, rows.Span().End), err
+}
+
+// takeSpares gives a new buffer memory of about the length that the piece will need. Spares are kept by their length, so a long one would be made anew for each short piece.
+func (r *job) takeSpares() {
+	if r.out.Frames == nil {
+		r.out.Frames = piece.SpareFrames.Grow(nil, min(r.req.Want.Size.Bytes, piece.MaxBytes)/usualShrinking)
+	}
+	if r.out.Index == nil {
+		r.out.Index = piece.SpareIndexes.Grow(nil, min(r.req.Want.Rows*usualEntryBytes, piece.MaxBytes))
+	}
 }
 
 // renderAfresh adds all of the rows, and forgets any that the job has counted.

@@ -92,7 +92,7 @@ func (b *Builder) Finish(now time.Time, newest base.Timestamp, giveWay func(), w
 	}
 	encoded, err := h.MarshalMsg(nil)
 	frame(encoded)
-	length := int64(len(out.Frames)) - h.Ends[parts-1]
+	length := int64(len(out.Frames)) - h.Ends[regions-1]
 	out.Frames = append(binary.LittleEndian.AppendUint32(out.Frames, uint32(length)), mark...)
 	return *h, out.Frames, err
 }

@@ -31,16 +31,16 @@ const mark = "TMSTAND3"
 
 const footerBytes = 4 + len(mark)
 
-// part is one of a file's.
-type part int
+// region is one of the consecutive stretches of a file.
+type region int
 
 const (
-	rowsPart part = iota
-	indexPart
+	rowsRegion region = iota
+	indexRegion
 	rowsDirectory
 	indexDirectory
-	ledgerPart
-	parts
+	ledgerRegion
+	regions
 )
 
 // ErrGone means that a file has been removed. Its rows are then to be had from the replica.
@@ -66,15 +66,15 @@ func (f *File) Log() *Log { return f.log.Load() }
 
 func (h *Header) weight() int64 { return h.RowBytes + rowWeight*h.Totals.Rows }
 
-func (h *Header) stretch(p part) patch.Stretch {
+func (h *Header) stretch(p region) patch.Stretch {
 	if p == 0 {
 		return patch.Stretch{End: h.Ends[p]}
 	}
 	return patch.Stretch{Start: h.Ends[p-1], End: h.Ends[p]}
 }
 
-// read appends the frames in some stretches of a part, and checks them.
-func (f *File) read(file io.ReaderAt, dst piece.Frames, p part, stretches patch.Layout) (piece.Frames, error) {
+// read appends the frames in some stretches of a region, and checks them.
+func (f *File) read(file io.ReaderAt, dst piece.Frames, p region, stretches patch.Layout) (piece.Frames, error) {
 	had := len(dst)
 	dst = slices.Grow(dst, int(stretches.Len()))
 	for _, s := range stretches {
@@ -109,7 +109,7 @@ func readHeader(file io.ReaderAt, bytes int64) (h Header, _ error) {
 	if _, err := h.UnmarshalMsg(encoded); err != nil {
 		return h, err
 	}
-	if len(h.Ends) != int(parts) || h.Ends[0] < 0 || !slices.IsSorted(h.Ends) || h.Ends[parts-1] != start {
+	if len(h.Ends) != int(regions) || h.Ends[0] < 0 || !slices.IsSorted(h.Ends) || h.Ends[regions-1] != start {
 		return h, piece.ErrDamaged
 	}
 	return h, nil

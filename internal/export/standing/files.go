@@ -54,8 +54,8 @@ type Files struct {
 }
 
 type directoryID struct {
-	file *File
-	part part
+	file   *File
+	region region
 }
 
 // Open returns the files that an earlier run has left in a folder, which need not exist. They have no limit until one is set.
@@ -248,13 +248,13 @@ type Query struct {
 
 // Bins returns some frames of a file, in memory from [piece.SpareBins].
 func (s *Files) Bins(f *File, q Query) (piece.Frames, error) {
-	bins, id := rowsPart, directoryID{f, rowsDirectory}
+	bins, id := rowsRegion, directoryID{f, rowsDirectory}
 	if q.Entries {
-		bins, id.part = indexPart, indexDirectory
+		bins, id.region = indexRegion, indexDirectory
 	}
 	directory, known := s.directories.Get(id)
 	if !known {
-		encoded, err := s.readWhole(f, new(piece.Frames), id.part)
+		encoded, err := s.readWhole(f, new(piece.Frames), id.region)
 		if err != nil {
 			return nil, s.Discard(f, err)
 		}

@@ -28,6 +28,6 @@ type Header struct {
 	Newest      base.Timestamp // no write to its range had been later
 	Columns     bool           // its rows are packed as columns
 	Built       time.Time
-	// Ends has the offset at which each [part] ends.
+	// Ends has the offset at which each [region] ends.
 	Ends []int64
 }

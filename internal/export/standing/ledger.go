@@ -56,7 +56,7 @@ type Inherited struct {
 
 // Ledger returns a file's. It is read into room, which it keeps.
 func (s *Files) Ledger(f *File, room *Room) (Ledger, error) {
-	encoded, err := s.readWhole(f, &room.ledger, ledgerPart)
+	encoded, err := s.readWhole(f, &room.ledger, ledgerRegion)
 	if err != nil {
 		return Ledger{}, s.Discard(f, err)
 	}

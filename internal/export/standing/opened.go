@@ -22,7 +22,7 @@ func newOpened() (*lru.Cache[*File, *os.File], error) {
 }
 
 // read is [File.read].
-func (s *Files) read(f *File, dst piece.Frames, p part, stretches patch.Layout) (piece.Frames, error) {
+func (s *Files) read(f *File, dst piece.Frames, p region, stretches patch.Layout) (piece.Frames, error) {
 	if file, ok := s.opened.Get(f); ok {
 		if longer, err := f.read(file, dst, p, stretches); !errors.Is(err, os.ErrClosed) {
 			return longer, err
@@ -45,8 +45,8 @@ func (s *Files) keepOpen(f *File, file *os.File) {
 	}
 }
 
-// readWhole returns what a part of one frame holds, which it reads into room.
-func (s *Files) readWhole(f *File, room *piece.Frames, p part) (_ []byte, err error) {
+// readWhole returns what a region of one frame holds, which it reads into room.
+func (s *Files) readWhole(f *File, room *piece.Frames, p region) (_ []byte, err error) {
 	stretch := f.stretch(p)
 	if *room, err = s.read(f, (*room)[:0], p, patch.Layout{{End: stretch.End - stretch.Start}}); err != nil || len(*room) == 0 {
 		return nil, err

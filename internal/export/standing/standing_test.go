@@ -211,8 +211,8 @@ func FuzzReadHeader(f *testing.F) {
 	_, data := build(planOf(where("tenant")), 0, 3)
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if h, err := readHeader(bytes.NewReader(data), int64(len(data))); err == nil && h.stretch(ledgerPart).End > int64(len(data)) {
-			t.Errorf("a file of %d bytes has parts that end at %v", len(data), h.Ends)
+		if h, err := readHeader(bytes.NewReader(data), int64(len(data))); err == nil && h.stretch(ledgerRegion).End > int64(len(data)) {
+			t.Errorf("a file of %d bytes has regions that end at %v", len(data), h.Ends)
 		}
 	})
 }

@@ -73,7 +73,9 @@ func (s *Supplier) derive(ctx context.Context, req piece.Request, b *piece.Buffe
 		if last.End == "" && time.Since(began) < furtherTime {
 			b.Rows = b.Rows[:had]
 			at.leave()
-			last, _ = s.deriveIn(ctx, req, &at, true, b)
+			if s.isFitFor(ctx, req) { // the asker may have listed the sections of another home, which has failed or is slow
+				last, _ = s.deriveIn(ctx, req, &at, true, b)
+			}
 		}
 		if last.End == req.Span.End {
 			res.Further = append(res.Further, piece.Further{RowSize: len(b.Rows) - had, Measured: last.Measured})

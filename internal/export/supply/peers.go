@@ -134,7 +134,7 @@ func (p *peers) exchange(ctx, caller context.Context, node meta.Node, path strin
 	parts := &partReader{r: answer, patient: p.slow(node.ID)}
 
 	req.Rank = uint8(wait.RankIn(ctx))
-	body := bytes.NewBuffer(piece.SpareIndexes.Grow(nil, 0))
+	body := bytes.NewBuffer(piece.SpareIndexes.Grow(nil, int64(req.Msgsize()+len(req.Offer.IndexData))))
 	if err := errors.Join(writeMessage(body, &req), writeIndex(body, req)); err != nil {
 		return res, err
 	}

@@ -55,6 +55,16 @@ func (h SectionHomes) Of(section base.Span) meta.Node {
 	return h.supplier.Home(piece.ID{Span: section})
 }
 
+// isFitFor reports whether this node observes the section that a request is for, or is its home. Any other would fetch all of its rows to sort them.
+func (s *Supplier) isFitFor(ctx context.Context, req piece.Request) bool {
+	_, sections, err := s.recipeAt(ctx, req.TS, req.From.Table(), req.Recipe)
+	if err != nil {
+		return false
+	}
+	homes, section := s.SectionHomes(req.TS), sections.Extent(sections.Holding(req.From)).Span
+	return homes.observers(section.Start).has(s.itself()) || homes.Of(section).ID == s.source.Self()
+}
+
 // askWithHelp puts a request to a section's home. If the other observer overtakes that and has a core for it, it asks that one too, and takes the first answer.
 // The home is not given up on, since the other has yet to do all that the home has done so far. That is work done twice, so only a few requests at a time get help.
 // One that has restarted would scan a section for each of them, so it helps only a home that is marked as slow.

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
@@ -63,6 +64,7 @@ func wantSameText(t *testing.T, s sample, e *Encoder) {
 }
 
 func TestBlocksGiveTheTextOfTheirRows(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	var e Encoder
 	for _, s := range pieces(1 << 20) {
@@ -112,6 +114,7 @@ func TestShortFirstWordsAndLongCommonOnes(t *testing.T) {
 
 // The shortest cells take the most memory for each byte of text.
 func TestTheNarrowestTablesFitTheDecodersMemory(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	for _, column := range []madeUp{phrases(1, "a", "b"), oneOf(schema.String, nil), oneOf(schema.Decimal, "1", nil), oneOf(schema.Int64, 1, 2)} {
 		wantSameText(t, madeUpSample("narrow", 1, 4<<20, slices.Repeat([]madeUp{column}, 100)...), new(Encoder))

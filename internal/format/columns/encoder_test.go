@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // randomTexts has letters, what lies next to them in ASCII, and runs of both that are longer than a word.
@@ -67,6 +68,7 @@ func TestStringsAreSortedAsBytes(t *testing.T) {
 
 // The limits are 1% above what trying every encoding on all of the values gave.
 func TestJudgingBySamplesCostsNoBytes(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	most := map[string]float64{"orders": 9.3, "measurements": 21.1, "sparse": 77.6, "noise": 151.7, "tickets": 120.5, "events": 85.7}
 	for _, s := range pieces(4 << 20) {

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 var identifiers = []madeUp{
@@ -42,6 +43,7 @@ func randomColumn(r *rand.Rand) madeUp {
 }
 
 func TestRandomSparseTablesGiveTheirText(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	var e Encoder
 	for seed := range uint64(400) {

@@ -15,18 +15,18 @@ import (
 // createdBy has the form that the format asks for. Readers in Java distrust the bounds of strings otherwise.
 const createdBy = "tidemark version 1.0.0 (build " + string(base.Parquet) + ")"
 
-// Part describes what a part is made from.
-type Part struct {
+// PartSpec describes what a part is made from.
+type PartSpec struct {
 	Table   *schema.Table
 	Totals  base.Totals
 	Labels  map[string]string // go into the footer
 	GiveWay func()            // is called before each page is compressed
 }
 
-// PartWriter makes whole files of stored rows, in memory. The bytes depend only on the [Part] and its rows.
+// PartWriter makes whole files of stored rows, in memory. The bytes depend only on the [PartSpec] and its rows.
 // The zero value is ready for [PartWriter.Begin], and keeps its memory from one part to the next.
 type PartWriter struct {
-	part      Part
+	part      PartSpec
 	footer    format.FileMetaData
 	groups    []format.RowGroup
 	groupRows int64
@@ -46,7 +46,7 @@ const batchBytes = 16 << 10
 const usualShrinkage = 3
 
 // Begin starts a part, and abandons any other.
-func (w *PartWriter) Begin(part Part) (err error) {
+func (w *PartWriter) Begin(part PartSpec) (err error) {
 	def := part.Table.Definition()
 	def.Name = "schema"
 	if w.footer, err = emptyFooter(def, withPandasLabel(part.Labels, def.Columns)); err != nil {

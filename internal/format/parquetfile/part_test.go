@@ -14,8 +14,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
 
-func partOf(def schema.Definition, lines [][]byte) (Part, []schema.Row) {
-	part, rows := Part{Table: must.Get(schema.Compile(def)), GiveWay: func() {}}, make([]schema.Row, len(lines))
+func partOf(def schema.Definition, lines [][]byte) (PartSpec, []schema.Row) {
+	part, rows := PartSpec{Table: must.Get(schema.Compile(def)), GiveWay: func() {}}, make([]schema.Row, len(lines))
 	for i, line := range lines {
 		rows[i] = must.Get(part.Table.ParseRow(nil, line))
 		part.Totals.Add(part.Table.Measure(rows[i]))
@@ -23,7 +23,7 @@ func partOf(def schema.Definition, lines [][]byte) (Part, []schema.Row) {
 	return part, rows
 }
 
-func (w *PartWriter) write(part Part, rows []schema.Row) []byte {
+func (w *PartWriter) write(part PartSpec, rows []schema.Row) []byte {
 	must.Do(w.Begin(part))
 	for _, row := range rows {
 		must.Do(w.Add(row))

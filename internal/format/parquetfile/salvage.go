@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -13,6 +12,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/system/inorder"
+	"github.com/quarrytide/tidemark/internal/system/threads"
 )
 
 // salvagedGroups is how many row groups a [Salvager] works on at once, at most.
@@ -31,7 +31,7 @@ type Salvager struct {
 
 // NewSalvager returns one that writes to w. The caller must call [Salvager.Wait].
 func NewSalvager(w io.Writer, as base.Format) *Salvager {
-	return &Salvager{w: w, format: as, queue: inorder.New[[]byte](1 + min(runtime.GOMAXPROCS(0), salvagedGroups))}
+	return &Salvager{w: w, format: as, queue: inorder.New[[]byte](1 + min(threads.Cores(), salvagedGroups))}
 }
 
 // Add starts on the next file, which has the columns of the first. It calls done once it will not read the file again.

@@ -10,7 +10,6 @@ import (
 	"io"
 	"maps"
 	"math"
-	"runtime"
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
@@ -19,6 +18,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/inorder"
+	"github.com/quarrytide/tidemark/internal/system/threads"
 )
 
 // textPerPageByte is about how much longer a row group's text is than its pages are before they are compressed.
@@ -88,7 +88,7 @@ func writeGroups(ctx context.Context, w io.Writer, file *parquet.File, lines *re
 	for _, entry := range entries {
 		largest = max(largest, textPerPageByte*entry.TotalByteSize)
 	}
-	queue := inorder.New[[]byte](1 + min(runtime.GOMAXPROCS(0), int(convertingBytes/largest)))
+	queue := inorder.New[[]byte](1 + min(threads.Cores(), int(convertingBytes/largest)))
 	for i, group := range file.RowGroups() {
 		text := queue.Reserve()
 		err := queue.Start(text, func() (err error) {

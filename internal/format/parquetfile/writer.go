@@ -13,12 +13,12 @@ package parquetfile
 import (
 	"fmt"
 	"io"
-	"runtime"
 
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/contain"
+	"github.com/quarrytide/tidemark/internal/system/threads"
 )
 
 const (
@@ -66,7 +66,7 @@ func NewWriter(out io.Writer, export Export, size int64) (_ *Writer, err error) 
 		return nil, err
 	}
 	w.groupBytes = int(max(min(groupBytes, export.Bytes/leastGroups), export.Bytes/mostGroups, 1))
-	w.workers = max(1, min(runtime.GOMAXPROCS(0), mostWorkers, convertingBytes/w.groupBytes))
+	w.workers = max(1, min(threads.Cores(), mostWorkers, convertingBytes/w.groupBytes))
 	return w, nil
 }
 

@@ -3,12 +3,12 @@ package zstdfile
 import (
 	"bytes"
 	"io"
-	"runtime"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/quarrytide/tidemark/internal/system/inorder"
+	"github.com/quarrytide/tidemark/internal/system/threads"
 )
 
 const (
@@ -40,7 +40,7 @@ func (r *reader) WriteTo(w io.Writer) (written int64, err error) {
 }
 
 func (r *reader) writeShortFrames(w io.Writer) (written int64, _ error) {
-	decoders := min(runtime.GOMAXPROCS(0), maxDecoders)
+	decoders := min(threads.Cores(), maxDecoders)
 	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(decoders), zstd.WithDecoderMaxWindow(maxWindowBytes), zstd.WithDecodeAllCapLimit(true))
 	if err != nil {
 		return 0, err

@@ -1,6 +1,7 @@
 package backups
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -17,7 +18,9 @@ import (
 func TestInABucket(t *testing.T) {
 	server := bucketserver.Start(t)
 	t.Run("one instant", func(t *testing.T) { oneInstantIsSharedResumedAndKeptFromOthers(t, newVault(t, server)) })
+	t.Run("a late outage", func(t *testing.T) { anOutageAfterACopyDoesNotCostIt(t, newVault(t, server)) })
 	t.Run("random moments", func(t *testing.T) { restoresToRandomMomentsEqualTheReplay(t, newVault(t, server)) })
+	t.Run("copies through crashes", func(t *testing.T) { everyKindOfCopyEqualsTheReplay(t, newVault(t, server)) })
 }
 
 func oneInstantIsSharedResumedAndKeptFromOthers(t *testing.T, v *vault) {
@@ -97,6 +100,26 @@ func oneInstantIsSharedResumedAndKeptFromOthers(t *testing.T, v *vault) {
 	wantRestored("clear")
 	v.server.Inject(nil)
 	must.Equal(t, "the snapshots that are left", len(must.Get(r.admin.Snapshots(t.Context()))), 0)
+}
+
+func anOutageAfterACopyDoesNotCostIt(t *testing.T, v *vault) {
+	t.Setenv("AWS_MAX_ATTEMPTS", "1") // so one failure is an outage
+	r := v.newRig(t, 1, 0)
+	r.fill("t", 10, 1)
+	var copies atomic.Int32
+	var failed atomic.Bool
+	v.server.Inject(func(req *http.Request) bucketserver.Fault {
+		if writes("/t-0.")(req) {
+			copies.Add(1)
+		} else if copies.Load() > 0 && strings.HasSuffix(req.URL.Path, "/backup.json") && !failed.Swap(true) {
+			return bucketserver.Fail
+		}
+		return bucketserver.Pass
+	})
+	defer v.server.Inject(nil)
+	b := r.continuously("late", "--every=1h")
+	await(t, "an instant", func() bool { return len(b.rounds()) > 0 })
+	must.Equal(t, "the outage, and the copies", fmt.Sprint(failed.Load(), copies.Load()), "true 1")
 }
 
 // spoilEach cuts, alters, swaps and deletes each file in turn, and calls check each time.

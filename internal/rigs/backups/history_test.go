@@ -135,9 +135,8 @@ func describeGrants(k client.Key) (text string) {
 	return text
 }
 
-// check compares a new cluster with the replay up to a timestamp.
-func (h *history) check(restored *rig, ts client.Timestamp) {
-	restored.t.Helper()
+// replay returns the texts of accounts and entries at a timestamp. No transfer may be under way.
+func (h *history) replay(ts client.Timestamp) map[string]string {
 	balances, entries := map[int]int{}, map[int]int{}
 	for id := range accounts {
 		balances[id] = 0
@@ -150,8 +149,15 @@ func (h *history) check(restored *rig, ts client.Timestamp) {
 			delete(entries, x.old)
 		}
 	}
-	restored.wantText("accounts", textOf(balances))
-	restored.wantText("entries", textOf(entries))
+	return map[string]string{"accounts": textOf(balances), "entries": textOf(entries)}
+}
+
+// check compares a new cluster with the replay up to a timestamp.
+func (h *history) check(restored *rig, ts client.Timestamp) {
+	restored.t.Helper()
+	for table, text := range h.replay(ts) {
+		restored.wantText(table, text)
+	}
 
 	tables, keys := map[string]string{}, map[string]string{}
 	for _, table := range must.Get(restored.admin.Tables(h.t.Context())) {

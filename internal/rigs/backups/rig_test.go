@@ -161,7 +161,7 @@ func (l locked) Write(p []byte) (int, error) {
 
 func (r *rig) start(args ...string) *running {
 	c := &running{t: r.t, cmd: exec.CommandContext(r.t.Context(), binary(), args...), done: make(chan struct{})}
-	c.cmd.Env = append(os.Environ(), "TIDEMARK_URL="+strings.Join(r.cluster.URLs(), ","), "TIDEMARK_KEY="+r.cluster.AdminKey(), "TMPDIR="+r.dir)
+	c.cmd.Env = append(os.Environ(), "TIDEMARK_URL="+strings.Join(r.cluster.URLs(), ","), "TIDEMARK_KEY="+r.cluster.AdminKey(), "TMPDIR="+r.dir, "XDG_CACHE_HOME="+r.dir)
 	if r.server != nil {
 		c.cmd.Env = append(c.cmd.Env, r.server.Env()...)
 	}

@@ -24,6 +24,7 @@ const (
 	goldenAccounts  = 600
 	goldenTransfers = 144
 	goldenClients   = 18
+	goldenWideRows  = 64
 	goldenHotID     = goldenAccounts - 1
 )
 
@@ -33,6 +34,7 @@ type story struct {
 	owed     []debt
 	balances map[int]int64 // the table "accounts"
 	types    []string      // the lines of the table "types"
+	wide     []string      // and those of the table "wide"
 }
 
 func writeGoldenCluster(t *testing.T, name string) {
@@ -40,6 +42,7 @@ func writeGoldenCluster(t *testing.T, name string) {
 	s := &story{rig: startGolden(t, localcluster.Config{Dir: dir}), balances: map[int]int64{}}
 	s.createTables()
 	s.createAndEndThings()
+	s.createWideTable()
 	s.live("stored", 1)
 
 	// Stopping puts all of that into the stores. What follows is only in the logs, as no store flushes so little.
@@ -51,6 +54,7 @@ func writeGoldenCluster(t *testing.T, name string) {
 
 	s.oweExport(`{"table":"accounts"}`, s.accountsFile())
 	s.oweExport(`{"table":"types"}`, strings.Join(s.types, ""))
+	s.oweExport(`{"table":"wide"}`, strings.Join(s.wide, ""))
 	s.oweToCarryOn()
 	noError(t, os.WriteFile(filepath.Join(dir, debtsFile), toJSON(t, debts{killed, s.owed}), 0o600))
 	pack(t, dir, filepath.Join(goldenDir, name+goldenSuffix))
@@ -157,6 +161,7 @@ func (s *story) live(era string, digit int) {
 	)
 	s.takeSnapshot(era)
 	s.beginExport(era, partner)
+	s.changeWideRows(era, digit)
 
 	// Both instants now need history, and one of their sections lies in two ranges.
 	var ops []string
@@ -180,6 +185,36 @@ func (s *story) live(era string, digit int) {
 	s.owe(failed)
 	s.balances[1000+digit] = 0
 	s.call(transaction("", 200, putOp("accounts", s.account(1000+digit))))
+}
+
+func goldenWideRow(id, balance int, word string) string {
+	return fmt.Sprintf(`{"id":%d,"balance":%d,"memo":%q}`+"\n", id, balance, strings.Repeat(word+" ", 100))
+}
+
+func (s *story) createWideTable() {
+	s.post("/v1/tables", accountsTable("wide"), 201)
+	var ops []string
+	for id := range goldenWideRows {
+		s.wide = append(s.wide, goldenWideRow(id, 0, "first"))
+		ops = append(ops, putOp("wide", s.wide[id]))
+	}
+	s.call(transaction("", 200, ops...))
+}
+
+// changeWideRows leaves patches and undo records of the even rows, and runs of the odd ones. A continuous backup holds their instant.
+func (s *story) changeWideRows(era string, digit int) {
+	s.call(debt{Method: "PUT", Path: "/v1/backups/" + era, Body: `{"location":"/vault","interval_s":60,"round":1}`, Status: 204})
+	round := debt{Method: "POST", Path: "/v1/backups/" + era + "/rounds", Body: `{"round":1}`, Status: 200}
+	round.Members = pick(s.call(round), "snapshot", "snapshot_ts")
+	s.owe(round)
+	s.oweExport(fmt.Sprintf(`{"table":"wide","snapshot":%q}`, round.Members["snapshot"]), strings.Join(s.wide, ""))
+
+	var ops []string
+	for id := 0; id < goldenWideRows; id += 2 {
+		s.wide[id], s.wide[id+1] = goldenWideRow(id, digit, "first"), goldenWideRow(id+1, digit, era)
+		ops = append(ops, fmt.Sprintf(`{"op":"update","table":"wide","key":{"id":%d},"set":{"balance":%d}}`, id, digit), putOp("wide", s.wide[id+1]))
+	}
+	s.call(transaction("", 200, ops...))
 }
 
 // commit owes the transaction's timestamp to a repeat, and as the version of some accounts.
@@ -281,7 +316,7 @@ func pack(t *testing.T, dir, archive string) {
 	compressor, err := zstd.NewWriter(&packed, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
 	noError(t, err)
 	files := tar.NewWriter(compressor)
-	for _, pattern := range []string{debtsFile, "layout.json", "secret", "*/data/*", "*/data/*/*"} {
+	for _, pattern := range []string{debtsFile, "layout.json", "secret", "*/data/*", "*/data/*/*", "*/data/*/*/*"} {
 		paths, _ := filepath.Glob(filepath.Join(dir, pattern))
 		for _, path := range paths {
 			if info, err := os.Stat(path); err == nil && info.IsDir() {

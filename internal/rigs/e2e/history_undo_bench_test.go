@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,10 +65,16 @@ func (c *churn) opOfMix(mix string, revision uint32) client.Op {
 }
 
 // flushedHistoryBytes stops and starts the storage nodes, which leaves all of their history in files.
+// A node on a slow disk may stop without its checkpoint, and is then stopped again.
 func (c *churn) flushedHistoryBytes() float64 {
 	c.Helper()
 	for _, n := range c.cluster.Nodes() {
-		noError(c, errors.Join(n.Stop(), n.Restart(c.Context())))
+		skipped := func() int { return strings.Count(n.LogTail(math.MaxInt32), "too slow for a last checkpoint") }
+		c.until("a stop with a checkpoint", func() bool {
+			before := skipped()
+			noError(c, errors.Join(n.Stop(), n.Restart(c.Context())))
+			return skipped() == before
+		})
 	}
 	return c.historyFileBytes()
 }

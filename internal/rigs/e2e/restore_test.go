@@ -159,10 +159,10 @@ func TestARestoreThatFailsOnAShortDiskLeavesNothing(t *testing.T) {
 	must.Equal(t, "the loads", len(must.Get(newClient(t, c.cluster, client.Config{}).Loads(t.Context()))), 0)
 }
 
-// The releases of cluster versions 4 and 5 wrote these backups, of a cluster that was made for them.
+// The releases of cluster versions 4, 5 and 6 wrote these backups, of a cluster that was made for them.
 func TestAReleasesBackupStillVerifiesAndRestores(t *testing.T) {
 	t.Parallel()
-	for _, format := range []string{"format-4", "format-5"} {
+	for _, format := range []string{"format-4", "format-5", "format-6"} {
 		t.Run(format, func(t *testing.T) { restoreGolden(t, "testdata/backups/"+format) })
 	}
 }

@@ -34,6 +34,7 @@ const bank = `CREATE TABLE accounts (id int PRIMARY KEY, balance bigint, body te
 // trial has a follower under load, and all that partners have got meanwhile.
 type trial struct {
 	*stage
+	tables   []string
 	follower *process
 	random   *rand.Rand
 
@@ -48,28 +49,32 @@ func TestEveryExportEqualsTheSourceThroughKills(t *testing.T) {
 	var load sync.WaitGroup
 	defer load.Wait()
 	defer stop()
-	tr := &trial{stage: s, random: rand.New(rand.NewPCG(*seed, 0))}
+	tr := &trial{stage: s, tables: bankTables, random: rand.New(rand.NewPCG(*seed, 0))}
 	for range 3 {
 		load.Go(func() { tr.transfer(ctx) })
 	}
 	load.Go(func() { tr.download(ctx) })
+	tr.followThroughFaults(tr.commitLarge)
+	stop()
+	load.Wait()
+	tr.follower.matches(bankTables...)
+	reference.judge(tr.seen)
+}
 
-	tr.follower = s.follow()
+// followThroughFaults kills the follower during its copy, and then injects each fault during a large transaction.
+func (tr *trial) followThroughFaults(commitLarge func(round int)) {
+	tr.follower = tr.follow()
 	tr.follower.awaitRunning("its copy", func() bool { return strings.Contains(tr.follower.output(), "copying table") })
 	tr.killFollower()
 	tr.follower.catchUp()
 	faults := []func(){tr.killFollower, tr.hangFollower, tr.killNode, tr.killPostgres, tr.killEverything}
 	for round := range *rounds * len(faults) {
-		tr.commitLarge(round)
+		commitLarge(round)
 		faults[round%len(faults)]()
 		tr.follower.catchUp()
 		tr.awaitSightings()
-		s.verify().exits(0)
+		tr.verify().exits(0)
 	}
-	stop()
-	load.Wait()
-	tr.follower.matches(bankTables...)
-	reference.judge(tr.seen)
 }
 
 // transfer makes small transactions, among which a few keys are far busier than the rest.
@@ -93,10 +98,10 @@ func (tr *trial) transfer(ctx context.Context) {
 func (tr *trial) download(ctx context.Context) {
 	for i := 0; wait.For(ctx, 100*time.Millisecond) == nil; i++ {
 		name := fmt.Sprint("partner-", i)
-		if _, err := tr.client.CreateSnapshot(ctx, client.SnapshotRequest{Name: name, Tables: bankTables}); err != nil {
+		if _, err := tr.client.CreateSnapshot(ctx, client.SnapshotRequest{Name: name, Tables: tr.tables}); err != nil {
 			continue
 		}
-		for _, table := range bankTables {
+		for _, table := range tr.tables {
 			if export, text, err := tr.stage.download(client.ExportRequest{Table: table, Snapshot: name}); err == nil {
 				tr.mu.Lock()
 				tr.seen = append(tr.seen, sighting{table: table, at: *export.Source, totals: totalsOf(text)})
@@ -115,17 +120,20 @@ func (tr *trial) sightings() int {
 
 // awaitSightings waits for all the tables of an instant that is asked for from now on.
 func (tr *trial) awaitSightings() {
-	enough := tr.sightings() + 2*len(bankTables)
+	enough := tr.sightings() + 2*len(tr.tables)
 	tr.await("some exports", func() bool { return tr.sightings() >= enough })
 }
 
-// commitLarge returns while the follower is inside a large transaction, unless that goes by unseen.
 func (tr *trial) commitLarge(round int) {
-	statements := "LOCK accounts, history, docs; " + []string{
+	tr.commitAndAwaitSplit("LOCK accounts, history, docs; " + []string{
 		`UPDATE docs SET id = -id; UPDATE accounts SET balance = balance - 1; UPDATE docs SET id = -id, balance = 0`,
 		fmt.Sprintf(`INSERT INTO history (balance, body) SELECT i, 'fee' FROM generate_series(1, %d) i; UPDATE docs SET balance = 7`, *largeRows),
 		`TRUNCATE history; INSERT INTO history (balance, body) SELECT balance, 'closing' FROM accounts; DELETE FROM history WHERE id % 2 = 0`,
-	}[round%3]
+	}[round%3])
+}
+
+// commitAndAwaitSplit returns while the follower is inside a large transaction, unless that goes by unseen.
+func (tr *trial) commitAndAwaitSplit(statements string) {
 	tr.await("a large transaction", func() bool { return tr.try(statements) == nil })
 	position := tr.position()
 	tr.follower.awaitRunning("a split", func() bool { found := tr.source(); return found.Split || found.LSN >= position })
@@ -180,7 +188,7 @@ func (tr *trial) killEverything() {
 func TestAScheduledSnapshotHasExactlyTheTransactionsUpToItsTime(t *testing.T) {
 	s := newStage(t, 1, fmt.Sprintf(bank, *largeRows))
 	reference := newReference(s)
-	tr := &trial{stage: s, random: rand.New(rand.NewPCG(*seed, 0)), follower: s.follow()}
+	tr := &trial{stage: s, tables: bankTables, random: rand.New(rand.NewPCG(*seed, 0)), follower: s.follow()}
 	tr.follower.catchUp()
 	must.Get(s.client.CreateSchedule(t.Context(), client.ScheduleRequest{Name: "often", Tables: bankTables, Cron: "@every 5s"}))
 	ctx, stop := context.WithCancel(t.Context())

@@ -68,11 +68,15 @@ func newStage(t testing.TB, nodes int, setup string) *stage {
 	t.Cleanup(func() { <-stages })
 	s := &stage{TB: t}
 	s.startPostgres(setup)
-	s.cluster = must.Get(localcluster.Start(t.Context(), localcluster.Config{Binary: binary, Nodes: nodes}))
-	t.Cleanup(s.cluster.Kill)
-	s.client = must.Get(client.New(client.Config{URLs: s.cluster.URLs(), Key: s.cluster.AdminKey(), RetryFor: patience}))
-	t.Cleanup(s.client.Close)
+	s.startCluster(nodes)
 	return s
+}
+
+func (s *stage) startCluster(nodes int) {
+	s.cluster = must.Get(localcluster.Start(s.Context(), localcluster.Config{Binary: binary, Nodes: nodes}))
+	s.Cleanup(s.cluster.Kill)
+	s.client = must.Get(client.New(client.Config{URLs: s.cluster.URLs(), Key: s.cluster.AdminKey(), RetryFor: patience}))
+	s.Cleanup(s.client.Close)
 }
 
 func (s *stage) startPostgres(setup string) {

@@ -110,7 +110,10 @@ func (r *reference) apply(change string) {
 }
 
 // judge compares each sighting with the state at its position. A scheduled one must also end just before the first commit after its time.
-func (r *reference) judge(seen []sighting) {
+func (r *reference) judge(seen []sighting) { r.judgeBy(r.apply, seen) }
+
+// judgeBy takes what keeps the totals up with each change.
+func (r *reference) judgeBy(apply func(change string), seen []sighting) {
 	slices.SortStableFunc(seen, func(a, b sighting) int { return cmp.Compare(a.at.LSN, b.at.LSN) })
 	count, positions := len(seen), len(slices.CompactFunc(slices.Clone(seen), func(a, b sighting) bool { return a.at.LSN == b.at.LSN }))
 	var last time.Time
@@ -138,7 +141,7 @@ func (r *reference) judge(seen []sighting) {
 				committed := must.Get(time.Parse("2006-01-02 15:04:05.999999-07)", at))
 				judgeBefore(client.LSN(must.Get(pglogrepl.ParseLSN(lsn))), committed)
 				for _, change := range transaction {
-					r.apply(change)
+					apply(change)
 				}
 				transaction, last = nil, slices.MaxFunc([]time.Time{last, committed}, time.Time.Compare)
 			}

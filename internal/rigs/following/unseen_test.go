@@ -3,19 +3,23 @@ package following
 // These are about what happens between two of the follower's looks at PostgreSQL, and of which the stream says little or nothing.
 
 import (
-	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/tools/follow/upstream"
 )
 
 const (
@@ -24,6 +28,7 @@ const (
 		CREATE PUBLICATION bank FOR TABLE parted WITH (publish_via_partition_root);`
 	fillPart1    = `CREATE TABLE part1 PARTITION OF parted FOR VALUES FROM (10) TO (20); INSERT INTO parted VALUES (11, 1);`
 	emptyPart1   = `ALTER TABLE parted DETACH PARTITION part1; DELETE FROM part1; ALTER TABLE parted ATTACH PARTITION part1 FOR VALUES FROM (10) TO (20);`
+	bringPart1   = `CREATE TABLE part1 (LIKE parted); INSERT INTO part1 VALUES (11, 1); ALTER TABLE parted ATTACH PARTITION part1 FOR VALUES FROM (10) TO (20)`
 	putBackWords = "put back to an older state"
 )
 
@@ -84,20 +89,108 @@ func TestANewPartitionThatIsDetachedByAnOlderTransaction(t *testing.T) {
 	f.kill()
 	s.ok(s.withConn(func(older *pgx.Conn) error {
 		must.Get(older.Exec(t.Context(), `BEGIN; SELECT pg_current_xact_id()`))
-		s.sql(fillPart1)
+		s.sql(fillPart1, `INSERT INTO parted VALUES (12, 1)`)
 		_, err := older.Exec(t.Context(), emptyPart1+`COMMIT`)
 		return err
 	}))
-	s.follow().catchUp()
-	known.Bug(t, "follow-unseen", func() error {
-		if got := s.lines("parted"); !slices.Equal(normal(got), normal(s.rowsOf("parted"))) {
-			return known.Broken("the table has %q", got)
-		}
-		return nil
+	s.follow().matches("parted")
+}
+
+func TestRowsThatMoveToANewPartitionStay(t *testing.T) {
+	const moveOut = `CREATE TABLE part%[1]d (LIKE parted); WITH moved AS (DELETE FROM rest WHERE id / 10 = %[1]d RETURNING *) INSERT INTO part%[1]d SELECT * FROM moved;`
+	const attach = `ALTER TABLE parted ATTACH PARTITION part%[1]d FOR VALUES FROM (%[1]d0) TO (%[1]d9)`
+	play(t, parted+`CREATE TABLE rest PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (11, 1), (21, 2), (31, 3), (41, 4)`, "parted", []step{
+		{false, []string{fmt.Sprintf(moveOut+attach, 1)}},
+		{false, []string{fmt.Sprintf(moveOut, 2), fmt.Sprintf(attach, 2)}},
+		{false, []string{`UPDATE parted SET id = 99 WHERE id = 31; CREATE TABLE part3 (LIKE parted); INSERT INTO part3 VALUES (31, 0);` + fmt.Sprintf(attach, 3)}},
 	})
 }
 
+func TestATruncationDoesNotEmptyALaterPartition(t *testing.T) {
+	s := newStage(t, 1, parted+`DROP TABLE part0`)
+	f := s.follow()
+	f.catchUp()
+	f.missing(`TRUNCATE parted`, bringPart1).matches("parted")
+}
+
+func TestACopyLeavesOutAPartitionThatComesAndGoes(t *testing.T) {
+	s := newStage(t, 1, parted+`CREATE TABLE part1 (LIKE parted); INSERT INTO part1 VALUES (11, 1)`)
+	server := must.Get(upstream.NewServer(s.url()))
+	conn := must.Get(server.Connect(t.Context()))
+	defer conn.Close()
+	described := must.Get(conn.Describe(t.Context(), source)).Table("parted")
+	s.sql(`ALTER TABLE parted ATTACH PARTITION part1 FOR VALUES FROM (10) TO (20)`)
+	rows := 0
+	s.ok(conn.ReadSpan(t.Context(), described, upstream.Span{}, true, func(schema.Row) error {
+		rows++
+		return nil
+	}))
+	must.Equal(t, "the rows that were read", rows, 1)
+}
+
+// missingATime runs some transactions on each side of a scheduled time while there is no follower, and then lets one catch up.
+// It returns that, and an error if the time has got a snapshot in which a table has other rows than it had.
+func (p *process) missingATime(table string, before, after []string) (*process, error) {
+	must.Get(p.client.CreateSchedule(p.Context(), client.ScheduleRequest{Name: "often", Tables: []string{table}, Cron: "@every 5s"}))
+	p.kill()
+	p.sql(before...)
+	rows, from := p.rowsOf(table), time.Now()
+	time.Sleep(6 * time.Second) // has a scheduled time
+	to := time.Now()
+	p.sql(after...)
+	p = p.follow()
+	p.matches(table)
+	for _, snapshot := range must.Get(p.client.Snapshots(p.Context())) {
+		if at := snapshot.Source.Time; at.After(from) && at.Before(to) {
+			_, text, err := p.download(client.ExportRequest{Table: table, Snapshot: snapshot.Name, MaxLateSeconds: new(3600.0)})
+			p.ok(err)
+			if got := slices.Collect(strings.Lines(string(text))); !slices.Equal(normal(got), normal(rows)) {
+				return p, known.Broken("the snapshot for %v has %q, and PostgreSQL had %q", at, got, rows)
+			}
+		}
+	}
+	return p, nil
+}
+
+func TestAPartitionThatBringsRowsAndLosesThemUnseen(t *testing.T) {
+	missing := func(t *testing.T, loss ...string) error {
+		f := newStage(t, 1, parted).follow()
+		f.catchUp()
+		_, err := f.missingATime("parted", []string{bringPart1}, loss)
+		return err
+	}
+	t.Run("but a new and empty one costs no snapshot", func(t *testing.T) {
+		f := newStage(t, 1, parted).follow()
+		f.catchUp()
+		f, err := f.missingATime("parted", []string{`CREATE TABLE part1 (LIKE parted); ALTER TABLE parted ATTACH PARTITION part1 FOR VALUES FROM (10) TO (20)`}, []string{`DELETE FROM parted`})
+		must.Equal(t, "the fault", err, nil)
+		f.hasNotSaid("no snapshot")
+	})
+	t.Run("to a vacuum", func(t *testing.T) { must.Equal(t, "the fault", missing(t, `DELETE FROM part1`, `VACUUM part1`), nil) })
+	t.Run("to a truncation", func(t *testing.T) { must.Equal(t, "the fault", missing(t, `TRUNCATE part1`), nil) })
+	t.Run("by leaving", func(t *testing.T) {
+		err := missing(t, `DROP TABLE part1`)
+		known.Sometimes(t, "follow-unseen", func() error { return err }) // a slow start makes the schedule fire for a later time only
+	})
+}
+
+func TestATableThatIsUnloggedForAWhile(t *testing.T) {
+	const spell = `ALTER TABLE log SET UNLOGGED; INSERT INTO log SELECT coalesce(max(id), 0) + 1 FROM log; ALTER TABLE log SET LOGGED;`
+	for name, column := range map[string]string{"with a TOAST table": "text", "without one": "int"} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 1, `CREATE TABLE log (id int PRIMARY KEY, what `+column+`); CREATE PUBLICATION bank FOR ALL TABLES`)
+			f := s.follow()
+			f.catchUp()
+			s.sql(`TRUNCATE log;` + spell)
+			f.matches("log")
+			_, err := f.missingATime("log", []string{spell}, []string{`TRUNCATE log`})
+			s.ok(err)
+		})
+	}
+}
+
 // putBack follows for a while, and then starts PostgreSQL from a copy of its disk from before that, and lets its log pass the source's position.
+// The follower must have been killed or paused meanwhile.
 func putBack(s *stage, meanwhile func(*process), afterwards string) {
 	f := s.follow()
 	f.catchUp()
@@ -108,7 +201,6 @@ func putBack(s *stage, meanwhile func(*process), afterwards string) {
 	s.sql(`INSERT INTO accounts SELECT generate_series(1000, 2000)`)
 	f.catchUp()
 	meanwhile(f)
-	f.kill()
 	s.pg.Crash()
 	s.ok(os.RemoveAll(data))
 	s.ok(os.Rename(data+".old", data))
@@ -122,39 +214,56 @@ func putBack(s *stage, meanwhile func(*process), afterwards string) {
 func TestAServerThatWasPutBackStopsIt(t *testing.T) {
 	t.Run("by a transaction that it would skip", func(t *testing.T) {
 		s := newStage(t, 1, accounts)
-		putBack(s, func(*process) {}, `DELETE FROM accounts WHERE id = 1`)
+		putBack(s, (*process).kill, `DELETE FROM accounts WHERE id = 1`)
 		s.follow().exits(1, putBackWords, "--recopy")
 		s.follow("--recopy").matches("accounts")
 	})
-	t.Run("by its slot", func(t *testing.T) {
+	t.Run("long ago", func(t *testing.T) {
 		s := newStage(t, 1, accounts)
 		putBack(s, func(f *process) {
-			for range 3 { // the first may be from before the copy
-				note := s.noteOfSource()
-				f.awaitRunning("it has noted the slot's progress", func() bool {
-					s.sql(`UPDATE accounts SET balance = 1 WHERE id = 1`, `CHECKPOINT`)
-					return s.noteOfSource() != note
-				})
-			}
+			position := s.position()
+			f.awaitRunning("the slot has moved on", func() bool {
+				s.sql(`UPDATE accounts SET balance = 1 WHERE id = 1`, `CHECKPOINT`)
+				return len(s.texts(fmt.Sprintf(`SELECT '' FROM pg_replication_slots WHERE restart_lsn > '%v'`, position))) == 1
+			})
+			f.kill()
 		}, `SELECT`)
 		s.follow().exits(1, putBackWords, "--recopy")
 		s.follow("--recopy").matches("accounts")
 	})
-	t.Run("with neither sign", func(t *testing.T) {
+	t.Run("just now, and with no write since", func(t *testing.T) {
 		s := newStage(t, 1, accounts)
-		putBack(s, func(*process) {}, `SELECT`)
-		f, position := s.follow(), s.position()
-		s.await("it has stopped or caught up", func() bool { return f.hasEnded() || s.source().LSN >= position })
-		known.Sometimes(t, "follow-unseen", func() error {
-			if !f.hasEnded() {
-				return known.Broken("it goes on with %d rows, of which PostgreSQL has %d", len(s.lines("accounts")), len(s.rowsOf("accounts")))
-			}
-			return nil
-		})
+		putBack(s, (*process).kill, `SELECT`)
+		s.follow().exits(1, putBackWords, "--recopy")
+		s.follow("--recopy").matches("accounts")
+	})
+	t.Run("while the follower was paused", func(t *testing.T) {
+		s := newStage(t, 1, accounts)
+		var paused *process
+		putBack(s, func(f *process) {
+			f.signal(syscall.SIGSTOP)
+			paused = f
+		}, `SELECT`)
+		paused.signal(syscall.SIGCONT)
+		paused.exits(1, putBackWords, "--recopy")
 	})
 }
 
-func (s *stage) noteOfSource() string { return must.Get(s.client.Source(s.Context(), source)).Note }
+func TestAnIdleServerGetsNoFlowOfMarks(t *testing.T) {
+	s := newStage(t, 1, accounts)
+	f := s.follow()
+	f.catchUp()
+	f.awaitRunning("a second of its time in one position", func() bool {
+		before := s.source()
+		time.Sleep(time.Second)
+		after := s.source()
+		return after.LSN == before.LSN && after.Time.Sub(before.Time) > time.Second/2
+	})
+	s.pg.Crash() // which takes the slot back, so that only the last mark vouches for the position
+	s.pg.Restart()
+	f.matches("accounts")
+	f.hasNotSaid("afresh")
+}
 
 func TestTextThatIsNotUnicodeStopsItUntilItIsMended(t *testing.T) {
 	s := newStage(t, 1, `CREATE DATABASE western ENCODING 'WIN1252' TEMPLATE template0`)
@@ -176,7 +285,7 @@ func TestTextThatIsNotUnicodeStopsItUntilItIsMended(t *testing.T) {
 
 func TestAURLInTheWrongPlaceShowsNoPassword(t *testing.T) {
 	s := newStage(t, 1, accounts)
-	for _, url := range []string{s.url(), s.pg.URL("follower", "postgres") + "&password=" + password} {
+	for _, url := range []string{s.url(), s.pg.URL("follower", "postgres") + "&password=" + password, "host=db sslpassword='a " + password + "'"} {
 		for _, args := range [][]string{{"sources", url}, {"sources", "release", url}, {"sources", "release", source, url}, {"follow", s.url(), "--publication", url}} {
 			p := s.start(args...)
 			p.await("the command's end", p.hasEnded)
@@ -184,58 +293,4 @@ func TestAURLInTheWrongPlaceShowsNoPassword(t *testing.T) {
 			p.hasNotSaid(password)
 		}
 	}
-}
-
-const people = `CREATE TABLE people (id int PRIMARY KEY, bank int, memo text, secret text, score float8);
-	INSERT INTO people VALUES (1, 7, 'open', 'hidden', 1), (2, 8, 'other', 'hidden', 2); CREATE PUBLICATION bank FOR TABLE people`
-
-func (s *stage) grant(name string, columns ...string) string {
-	where := []client.Condition{{Column: "bank", Op: "=", Value: json.RawMessage("7")}}
-	key := client.Key{Name: name, Role: "partner", Grants: []client.Grant{{Table: "people", Columns: columns, Where: where}}}
-	return must.Get(s.client.CreateKey(s.Context(), key)).Key
-}
-
-func TestAGrantDoesNotPassToAnotherColumnOfTheSameName(t *testing.T) {
-	s := newStage(t, 1, people)
-	f := s.follow()
-	f.catchUp()
-	const exchange = `ALTER TABLE people RENAME memo TO swap; ALTER TABLE people RENAME secret TO memo; ALTER TABLE people RENAME swap TO secret`
-	hasOnlyItsKey := func(key string) {
-		f.matches("people")
-		pull := s.start("pull", "people", "-o", "-", "--key", key)
-		pull.exits(0)
-		must.Equal(t, "the partner's rows", strings.SplitAfter(pull.output(), "\n")[0], `{"id":1}`+"\n")
-	}
-	key := s.grant("first", "id", "memo")
-	s.sql(exchange)
-	hasOnlyItsKey(key)
-
-	key = s.grant("second", "id", "memo")
-	f.stop()
-	s.sql(exchange, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots`)
-	f = s.follow("--recopy")
-	hasOnlyItsKey(key)
-
-	s.sql(`ALTER TABLE people RENAME bank TO was; ALTER TABLE people ADD bank int DEFAULT 7`)
-	f.exits(1, `column "bank" is in the "where" of key`)
-}
-
-func TestABackupOfASourceFromBeforeAChangeOfColumnsHasItsGrants(t *testing.T) {
-	s := newStage(t, 1, people)
-	f := s.follow()
-	f.catchUp()
-	s.grant("early", "id", "score")
-	s.sql(`ALTER TABLE people DROP secret; ALTER TABLE people ADD secret text DEFAULT 'open', ADD extra int; UPDATE people SET score = 'NaN'`)
-	f.exits(1, "NaN")
-	s.grant("late", "id", "memo", "secret", "extra")
-	backup := must.Get(s.client.BeginBackup(t.Context(), client.BackupRequest{Snapshot: "b"}))
-	granted := map[string][]string{}
-	for _, k := range backup.Settings.Keys {
-		for _, g := range k.Grants {
-			granted[k.Name] = slices.Sorted(slices.Values(g.Columns))
-			must.Equal(t, "the conditions", len(g.Where), 1)
-		}
-	}
-	must.Equal(t, "the grants", granted, map[string][]string{"early": {"id", "score"}, "late": {"id", "memo"}})
-	must.Equal(t, "the drops", len(backup.Settings.Drops), 0)
 }

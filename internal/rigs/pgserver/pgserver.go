@@ -2,6 +2,7 @@
 package pgserver
 
 import (
+	"cmp"
 	"os"
 	"os/exec"
 	"os/user"
@@ -26,11 +27,11 @@ type Server struct {
 }
 
 // Start starts a server that ends with the test. Without PostgreSQL it skips the test, except in CI.
-// Each setting is NAME=VALUE.
+// TIDEMARK_POSTGRES_BIN may name the folder of another release than Debian's. Each setting is NAME=VALUE.
 func Start(t testing.TB, settings ...string) *Server {
 	initdb := "initdb"
-	if debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); len(debian) > 0 {
-		initdb = debian[len(debian)-1]
+	if found, _ := filepath.Glob(filepath.Join(cmp.Or(os.Getenv("TIDEMARK_POSTGRES_BIN"), "/usr/lib/postgresql/*/bin"), initdb)); len(found) > 0 {
+		initdb = found[len(found)-1]
 	}
 	initdb, err := exec.LookPath(initdb)
 	if err != nil && os.Getenv("CI") == "true" {
@@ -75,6 +76,13 @@ func (s *Server) run(name string, args ...string) {
 	if out, err := cmd.CombinedOutput(); err != nil {
 		s.t.Fatalf("%s: %v\n%s", name, err, out)
 	}
+}
+
+// Client returns a command of the server's release, such as pgbench, which reaches it as "test".
+func (s *Server) Client(name string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(s.t.Context(), filepath.Join(s.bin, name), args...)
+	cmd.Env = append(os.Environ(), s.Env()...)
+	return cmd
 }
 
 // Env returns the variables by which psql reaches it.

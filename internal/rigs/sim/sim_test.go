@@ -69,7 +69,10 @@ var rare = []string{
 	"split: moved", "split: refused",
 }
 
-func TestSimulation(t *testing.T) { simulate(t, Run, rare) }
+func TestSimulation(t *testing.T) {
+	quick.SkipUnlessLong(t)
+	simulate(t, Run, rare)
+}
 
 func TestWideRows(t *testing.T) {
 	quick.SkipUnlessLong(t)

@@ -201,6 +201,10 @@ for n in range(3):
 	l.trade()
 	l.take(0)
 	l.holds(l.view())
+
+	l.load("_delta_log", "id", "id:int64", `{"id":1}`)
+	l.says(l.take(7, "--adopt"), "another table's log")
+	must.Equal(t, "the objects of a table that no reader could open", len(l.store.Keys("books/"+deltalog.Folder)), 0)
 }
 
 func TestTwoSyncsIntoABucketNeverMixATable(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 )
 
 // load creates and grants a table. Its columns are written as name:type, with ? after one that is nullable, and a scale after a slash.
-func (d *database) load(name, key, columns string, rows ...string) {
+func (r *rig) load(name, key, columns string, rows ...string) {
 	table := client.Table{Name: name, PrimaryKey: strings.Split(key, ",")}
 	for text := range strings.FieldsSeq(columns) {
 		var c client.Column
@@ -26,17 +26,17 @@ func (d *database) load(name, key, columns string, rows ...string) {
 		c.Type = schema.Type(typ)
 		table.Columns = append(table.Columns, c)
 	}
-	must.Do(d.admin.CreateTable(d.t.Context(), table))
-	d.grant(false, name, "entries")
-	d.write(name, rows...)
+	must.Do(r.admin.CreateTable(r.t.Context(), table))
+	r.grant(false, name, "entries")
+	r.write(name, rows...)
 }
 
-func (d *database) write(table string, rows ...string) {
+func (r *rig) write(table string, rows ...string) {
 	var ops []client.Op
 	for _, row := range rows {
 		ops = append(ops, client.Put(table, []byte(row)))
 	}
-	d.commit(ops)
+	r.commit(ops)
 }
 
 func TestPostgreSQLGetsEveryValueExactlyWhateverItsSettings(t *testing.T) {

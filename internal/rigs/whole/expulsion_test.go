@@ -67,6 +67,35 @@ func TestASurvivorThatHasForgottenItsNewPartnerDoesNotReturnToItsOldOne(t *testi
 	})
 }
 
+// The image is from before the range was split off, so its node has no replica to list as unconfirmed.
+func TestNoPartnerIsExpelledForAnOldDiskThatLacksTheRange(t *testing.T) {
+	needLongStories(t)
+	Run(t, Options{Storage: 6, DeadAfter: neverDead}, func(c *Cluster) {
+		c.addCounter("counter")
+		c.AwaitWhole()
+		holders := c.holdersOf("counter")
+		old, partner, demoted := holders[0], holders[1], holders[2]
+		demoted.PowerOff()
+		time.Sleep(outageTime)
+		image := old.Image()
+		c.Must(func(m *Machine) error {
+			return m.Call(http.MethodPost, "/v1/tables/counter/split", `{"keys":[{"id":1}]}`, nil)
+		})
+		if _, err := commitOnce([]*Machine{partner}, "one", addOne("counter")); err != nil {
+			c.Fatalf("count: %v", err)
+		}
+		time.Sleep(5 * time.Second)
+		partner.PowerOff()
+		old.PutBack(image)
+		old.Start()
+		demoted.Start()
+		time.Sleep(outageTime)
+		c.Mend()
+		c.MustServe(2 * outageTime)
+		c.mustCountOne()
+	})
+}
+
 // giveUpWhileCutOff leaves the meta group a pair, and gives its second member up at the third node, which nobody hears.
 func (c *Cluster) giveUpWhileCutOff(beforehand func(partner *Machine)) (partner *Machine) {
 	partner, demoted := c.Storage[1], c.Storage[2]

@@ -42,7 +42,7 @@ func (s *server) authorize(c *call, roles []meta.Role) (err error) {
 	var scratch [64]byte
 	hash := sha256.Sum256(append(scratch[:0], secret...))
 	key := c.view.Key(hash)
-	if key == nil || s.Cluster.Doubts(key) {
+	if key == nil || s.Cluster.MayHaveExpired(key) {
 		if err := s.refresh(c); err != nil {
 			return err
 		}
@@ -50,7 +50,7 @@ func (s *server) authorize(c *call, roles []meta.Role) (err error) {
 		if key == nil {
 			return errNoKey
 		}
-		if s.Cluster.Doubts(key) {
+		if s.Cluster.MayHaveExpired(key) {
 			return base.Errorf(base.Unavailable, "the secret of key %q may have ended, and the cluster has yet to settle that: ask again", key.Name)
 		}
 	}
@@ -232,7 +232,7 @@ func (s *server) findExport(c *call, id meta.ExportID) (meta.Export, error) {
 	switch owner := c.view.KeyByID(e.Owner); {
 	case err != nil:
 		return e, err
-	case e.Ended == "" && c.key == nil && owner != nil && s.Cluster.Doubts(owner):
+	case e.Ended == "" && c.key == nil && owner != nil && s.Cluster.MayHaveExpired(owner):
 		return e, base.Errorf(base.Unavailable, "the key that made export %s may have expired, and the cluster has yet to settle that: ask again", id)
 	case e.Ended == "" && (known == nil || known.Sized() != e.Sized() || known.Unmeasured() != e.Unmeasured()):
 		return e, s.refresh(c)

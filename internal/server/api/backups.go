@@ -61,7 +61,7 @@ func (s *server) replyBackup(c *call, name string, take func() (meta.Snapshot, b
 
 // dropsAt returns nil if the cluster's version does not list drops.
 func (s *server) dropsAt(c *call, instant base.Timestamp) ([]client.Drop, error) {
-	if c.view.ClusterVersion < 5 {
+	if c.view.ClusterVersion < meta.DropsSince {
 		return nil, nil
 	}
 	drops, err := s.Cluster.DropsAt(c.ctx(), instant)
@@ -124,10 +124,32 @@ func describeInstant(v *meta.View, s meta.Snapshot, settings meta.Settings) (cli
 			b.MissingSources = append(b.MissingSources, source.Name)
 		}
 	}
-	b.Settings = b.Settings.Without(func(table string) bool {
+	gone := func(table string) bool {
 		return !held[table] && v.Table(table) != nil && slices.Contains(settings.Tables, v.Table(table).ID)
+	}
+	withheld := grantsOn(b.Settings.Keys, func(table string) bool { // it has joined its source since that one's position
+		return gone(table) && v.OwnerOf(table) != "" && !slices.Contains(b.MissingSources, v.OwnerOf(table))
 	})
+	b.Settings = b.Settings.Without(gone)
+	b.Settings.Withheld = withheld
 	return b, nil
+}
+
+// grantsOn returns what partners have of some tables.
+func grantsOn(keys []client.HashedKey, chosen func(table string) bool) (found []client.WithheldGrant) {
+	for _, k := range keys {
+		for _, table := range k.Tables {
+			if k.Role == "partner" && chosen(table) {
+				found = append(found, client.WithheldGrant{Key: k.Name, Grant: client.Grant{Table: table}})
+			}
+		}
+		for _, g := range k.Grants {
+			if chosen(g.Table) {
+				found = append(found, client.WithheldGrant{Key: k.Name, Grant: g})
+			}
+		}
+	}
+	return found
 }
 
 func describeHeld(v *meta.View, s meta.Snapshot, id base.TableID) (client.BackupTable, error) {
@@ -169,7 +191,7 @@ func (s *server) fitToSources(c *call, b *client.Backup) error {
 	return nil
 }
 
-// fitSettings leaves a grant on a table what it shows of an earlier instant: no later column, and nothing if it has a condition on one.
+// fitSettings leaves a grant on a table what it shows of an earlier instant: no later column, and nothing if it has a condition on one. It lists those that lose anything.
 func fitSettings(s *client.Settings, table client.Table, dropsThen, dropsNow []client.Drop) {
 	own := func(d client.Drop) bool { return d.Table == table.Name }
 	later := func(name string) bool {
@@ -178,14 +200,18 @@ func fitSettings(s *client.Settings, table client.Table, dropsThen, dropsNow []c
 	}
 	for i := range s.Keys {
 		k := &s.Keys[i]
-		k.Grants = slices.DeleteFunc(k.Grants, func(g client.Grant) bool {
-			return g.Table == table.Name && slices.ContainsFunc(g.Where, func(w client.Condition) bool { return later(w.Column) })
-		})
-		for j, g := range k.Grants {
-			if g.Table == table.Name {
-				k.Grants[j].Columns = slices.DeleteFunc(slices.Clone(g.Columns), later)
+		var kept []client.Grant
+		for _, g := range k.Grants {
+			lost := g.Table == table.Name && slices.ContainsFunc(g.Where, func(w client.Condition) bool { return later(w.Column) })
+			if lost || g.Table == table.Name && slices.ContainsFunc(g.Columns, later) {
+				s.Withheld = append(s.Withheld, client.WithheldGrant{Key: k.Name, Grant: g, Partly: !lost})
+				g.Columns = slices.DeleteFunc(slices.Clone(g.Columns), later) // the key's stay
+			}
+			if !lost {
+				kept = append(kept, g)
 			}
 		}
+		k.Grants = kept
 	}
 	s.Drops = slices.DeleteFunc(s.Drops, own)
 	for _, d := range dropsThen {

@@ -177,7 +177,7 @@ func (c *call) origin(settings ...any) *meta.Origin {
 
 // mayBeRetried is [meta.Origin.Doubted] as the request arrives. Before version 5 that also made a refusal of the date stand, which a retry must be able to mend.
 func (c *call) mayBeRetried() bool {
-	return c.change.idempotencyKey != "" && c.view.ClusterVersion >= 5
+	return c.change.idempotencyKey != "" && c.view.ClusterVersion >= meta.RecordedRefusalsSince
 }
 
 // once gives a change that the meta group does not make itself the same record of its outcome. Two duplicates may both do the work if they overlap.

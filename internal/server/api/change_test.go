@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/txn"
 	"github.com/quarrytide/tidemark/internal/format/stream"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 func TestATransactionExpiresByItsDate(t *testing.T) {
@@ -199,6 +200,7 @@ func TestAWaitingTransactionIsUnwantedOnceItsKeyIsDeleted(t *testing.T) {
 }
 
 func TestPingsDoNotKeepADeletedKeysStreamOpen(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	n := startNode(t, smallTable)
 	kept, revoked := n.dialStream(), n.withNewKey(`{"name":"app","role":"writer"}`).dialStream()

@@ -36,8 +36,8 @@ type Directory interface {
 	Self() base.NodeID
 	// Now returns the cluster's time. It holds only after a successful View.
 	Now() base.Time
-	// Doubts reports whether a key of the node's view may have expired, or its secret's overlap ended. Refresh settles that.
-	Doubts(key *meta.Key) bool
+	// MayHaveExpired reports whether a key of the node's view may have expired, or its secret's overlap ended. Refresh settles that.
+	MayHaveExpired(key *meta.Key) bool
 	// View returns the node's cached catalog, without I/O. It fails with Unavailable
 	// if the node has not heard from the meta group lately, or has not joined yet.
 	View() (*meta.View, error)

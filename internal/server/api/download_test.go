@@ -22,6 +22,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/export/exporttest"
 	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/server/signing"
 )
 
@@ -231,6 +232,7 @@ func TestFailureInMidBodyAbortsTheConnection(t *testing.T) {
 }
 
 func TestOnlyAClientThatReadsIsActive(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("other systems buffer the whole of this file")
 	}

@@ -61,7 +61,7 @@ const fakeNow = base.Time(time.Hour)
 
 func (f *fakeCluster) Now() base.Time { return fakeNow }
 
-func (f *fakeCluster) Doubts(*meta.Key) bool { return false }
+func (f *fakeCluster) MayHaveExpired(*meta.Key) bool { return false }
 
 func (f *fakeCluster) SigningKey(context.Context) (ed25519.PrivateKey, error) {
 	return ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), nil

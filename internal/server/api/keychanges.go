@@ -42,7 +42,7 @@ func (s *server) changeKey(c *call) error {
 		return err
 	}
 	change.Name = name
-	if c.view.ClusterVersion >= 5 {
+	if c.view.ClusterVersion >= meta.DroppedGrantsSince {
 		nameDropped(change, req.Grants)
 	}
 	change.Widen = req.Widen && c.view.ClusterVersion >= meta.WideningSince

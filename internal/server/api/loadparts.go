@@ -13,7 +13,7 @@ import (
 
 // LoadParts takes the rows of loads. See [ingest.Service] for its methods.
 type LoadParts interface {
-	BeginPart(ctx context.Context, load meta.LoadID, p ingest.Part) (ingest.UploadID, error)
+	BeginPart(ctx context.Context, load meta.LoadID, p ingest.UploadHeader) (ingest.UploadID, error)
 	AddRows(ctx context.Context, load meta.LoadID, id ingest.UploadID, batch int64, rows []byte) error
 	EndPart(ctx context.Context, load meta.LoadID, id ingest.UploadID) (stored bool, _ error)
 }
@@ -48,7 +48,7 @@ func (s *server) beginLoadPart(c *call) error {
 	if span.Start >= span.End {
 		return base.Errorf(base.BadRequest, `"from" must come before "to"`)
 	}
-	id, err := s.Cluster.BeginPart(c.ctx(), load.ID, ingest.Part{Span: span, AllowYearZero: req.AllowYearZero})
+	id, err := s.Cluster.BeginPart(c.ctx(), load.ID, ingest.UploadHeader{Span: span, AllowYearZero: req.AllowYearZero})
 	if err != nil {
 		return err
 	}

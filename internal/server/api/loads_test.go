@@ -32,7 +32,7 @@ func (f *fakeCluster) AbandonLoad(_ context.Context, _ *meta.Origin, id meta.Loa
 	return nil
 }
 
-func (f *fakeCluster) BeginPart(context.Context, meta.LoadID, ingest.Part) (ingest.UploadID, error) {
+func (f *fakeCluster) BeginPart(context.Context, meta.LoadID, ingest.UploadHeader) (ingest.UploadID, error) {
 	return "1-a", nil
 }
 

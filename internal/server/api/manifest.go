@@ -87,15 +87,15 @@ func (s *server) signManifest(c *call, e *meta.Export, file *export.File, tables
 }
 
 // partsFrom yields an active export's parts from one with some number on. It looks up few at first, since most callers want only one.
-func partsFrom(ctx context.Context, e *meta.Export, file *export.File, number int) iter.Seq2[export.Part, error] {
-	return func(yield func(export.Part, error) bool) {
+func partsFrom(ctx context.Context, e *meta.Export, file *export.File, number int) iter.Seq2[export.ListedPart, error] {
+	return func(yield func(export.ListedPart, error) bool) {
 		for most := 1; number < e.Parts; number, most = number+most, partsAtOnce {
 			parts, err := file.Parts(ctx, number, most)
 			if err == nil && len(parts) != min(most, e.Parts-number) {
 				err = base.Errorf(base.Unavailable, "this node does not know all of the export's parts yet")
 			}
 			if err != nil {
-				yield(export.Part{}, err)
+				yield(export.ListedPart{}, err)
 				return
 			}
 			for _, p := range parts {

@@ -88,7 +88,7 @@ func (s *server) replyParts(c *call, e *meta.Export, file *export.File) error {
 	return s.replyLong(c, len(parts), func() any { return page })
 }
 
-func (s *server) describePart(c *call, e *meta.Export, file *export.File, p export.Part) (d client.Part, err error) {
+func (s *server) describePart(c *call, e *meta.Export, file *export.File, p export.ListedPart) (d client.Part, err error) {
 	d = client.Part{Name: e.PartName(p.Number), Rows: p.Totals.Rows, Bytes: p.Bytes, Offset: p.Offset, SHA256: hex.EncodeToString(p.SHA256[:])}
 	d.URL = cmp.Or(p.Home.PartnerURL(), partnerURL(c.view, s.Cluster.Self())) + s.signer.PathOf(e.ID, d.Name)
 	if d.Rows == 0 {
@@ -100,7 +100,7 @@ func (s *server) describePart(c *call, e *meta.Export, file *export.File, p expo
 	return d, err
 }
 
-func partETag(p export.Part) string { return fmt.Sprintf(`"%x"`, p.SHA256) }
+func partETag(p export.ListedPart) string { return fmt.Sprintf(`"%x"`, p.SHA256) }
 
 // object is a stretch of an export's file that is downloaded under a name of its own.
 type object struct {

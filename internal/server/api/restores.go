@@ -122,7 +122,7 @@ func (s *server) finishRestore(c *call) (err error) {
 
 // dropsAndShard takes what both of a restore's requests may have. A cluster of version 4 has no use for either.
 func (c *call) dropsAndShard(given []client.Drop, asking *client.RestoreShard) (drops *meta.Drops, shard *meta.Shard, _ error) {
-	if c.view.ClusterVersion < 5 {
+	if c.view.ClusterVersion < meta.DropsSince {
 		return nil, nil, nil
 	}
 	if asking != nil {

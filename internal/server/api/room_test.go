@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // limits fill one of the limits on downloads.
@@ -25,6 +26,7 @@ func fill(take func() bool) {
 }
 
 func TestANewDownloadTakesThePlaceOfAStalledOne(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("other systems buffer the whole of this file")
 	}

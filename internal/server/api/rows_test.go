@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/format/stream"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/server/admission"
 	"github.com/quarrytide/tidemark/internal/server/input"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
@@ -187,6 +188,7 @@ func TestLoadIsBounded(t *testing.T) {
 }
 
 func TestHeavyTransactionsWaitAndLightOnesDoNot(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	heavy := transfer + strings.Repeat(" ", 20*admission.ShortBody)
 	for name, exhaust := range map[string]func(*server) (free func(), ok bool){

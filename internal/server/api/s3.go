@@ -136,7 +136,7 @@ func (o s3Objects) from(key string) iter.Seq2[s3.Object, error] {
 	}
 }
 
-func (o s3Objects) part(p export.Part) s3.Content {
+func (o s3Objects) part(p export.ListedPart) s3.Content {
 	return s3.Content{Bytes: p.Bytes, SHA256: p.SHA256, Type: "application/vnd.apache.parquet", Send: func(start, end int64, writeHead func()) error {
 		return o.server.sendBytes(o.call, o.export, o.file, p.Offset+start, p.Offset+end, writeHead)
 	}}

@@ -19,6 +19,9 @@ const (
 	defaultIdle  = 30 * time.Minute
 )
 
+// requestsAsSentSince is the version from which a request is identified as it was sent, and not as its key limits it.
+const requestsAsSentSince base.Version = 5
+
 // askedExport is a well-formed request for an export.
 type askedExport struct {
 	sent    meta.ExportSpec // follows from the request alone
@@ -111,7 +114,7 @@ func (s *server) findOrCreateExports(c *call, asked []askedExport, about func(in
 		return specs
 	}
 	repeat, other := c.change.repeat(c.key, sent), c.change.repeat(c.key, limited)
-	if c.view.ClusterVersion < 5 { // which identifies a request as limited. A duplicate may have come on either side of the upgrade.
+	if c.view.ClusterVersion < requestsAsSentSince { // a duplicate may have come on either side of the upgrade.
 		repeat, other = other, repeat
 	}
 	refusal := s.vetExports(c, asked, about)

@@ -25,7 +25,7 @@ const (
 
 // builder makes the files and the state of a range from its rows.
 type builder struct {
-	Part
+	UploadHeader
 	table  *schema.Table
 	parse  func(dst, object []byte) (schema.Row, error)
 	files  *store.Draft
@@ -39,11 +39,11 @@ type builder struct {
 	keyStart            int
 }
 
-func newBuilder(view *meta.View, load meta.LoadID, p Part, files *store.Draft) *builder {
+func newBuilder(view *meta.View, load meta.LoadID, p UploadHeader, files *store.Draft) *builder {
 	hidden := view.Load(load).Table
 	table, prefix := view.TableByID(hidden.ID).Schema, statemachine.RowSpace+string(base.RowKey(hidden.ID, nil))
 	b := &builder{
-		Part: p, table: table, parse: view.TableByID(hidden.ID).ParseRow, files: files, state: ranges.NewRebuild(base.Descriptor{Span: p.Span}, table, view.SegmentBytes).At(view.ClusterVersion),
+		UploadHeader: p, table: table, parse: view.TableByID(hidden.ID).ParseRow, files: files, state: ranges.NewRebuild(base.Descriptor{Span: p.Span}, table, view.SegmentBytes).At(view.ClusterVersion),
 		digest: xxh3.New(),
 		key:    []byte(prefix), lastKey: []byte(prefix), keyStart: len(prefix), value: ranges.RecordPrefix(hidden.Loaded),
 	}

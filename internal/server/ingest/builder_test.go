@@ -15,7 +15,7 @@ func TestAPartHasTheSameIDAtEveryClusterVersion(t *testing.T) {
 	idAt := func(version base.Version) base.RangeID {
 		catalog := meta.Catalog{Loads: []meta.HiddenTable{{ID: "t~x", Table: meta.Table{ID: 1, Definition: def, Loaded: 7}}}}
 		catalog.ClusterVersion = version
-		b := newBuilder(meta.NewView(catalog), "t~x", Part{Span: base.TableSpan(1)}, nil)
+		b := newBuilder(meta.NewView(catalog), "t~x", UploadHeader{Span: base.TableSpan(1)}, nil)
 		for _, object := range []string{`{"id":1}`, `{"id":2}`} {
 			value := must.Get(b.parse(b.value, []byte(object)))
 			b.state.AddRow(b.table.AppendKey(b.key, value[len(b.value):]), value)

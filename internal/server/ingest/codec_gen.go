@@ -8,7 +8,7 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Part) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *UploadHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
 	// string "Span"
@@ -25,7 +25,7 @@ func (z *Part) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *UploadHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -67,7 +67,7 @@ func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Part) Msgsize() (s int) {
+func (z *UploadHeader) Msgsize() (s int) {
 	s = 1 + 5 + z.Span.Msgsize() + 14 + msgp.BoolSize
 	return
 }
@@ -271,7 +271,7 @@ func (z *call) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Begin = nil
 			} else {
 				if z.Begin == nil {
-					z.Begin = new(Part)
+					z.Begin = new(UploadHeader)
 				}
 				var zb0003 uint32
 				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)

@@ -72,7 +72,7 @@ func Start(ctx context.Context, cfg Config) *Service {
 }
 
 // BeginPart gives a part a builder. It returns no id if the load has stored a part with that span.
-func (s *Service) BeginPart(ctx context.Context, load meta.LoadID, p Part) (UploadID, error) {
+func (s *Service) BeginPart(ctx context.Context, load meta.LoadID, p UploadHeader) (UploadID, error) {
 	if r, _ := s.Ranges.Find(p.Span.Start); r.Descriptor.Span == p.Span && r.HasBegun() {
 		return "", s.report(ctx, r)
 	}

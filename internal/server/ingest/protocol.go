@@ -29,8 +29,8 @@ func (id UploadID) Builder() base.NodeID {
 	return base.NodeID(node)
 }
 
-// Part is what a client says of a part before it sends the rows.
-type Part struct {
+// UploadHeader is what a client says of a part before it sends the rows.
+type UploadHeader struct {
 	Span          base.Span
 	AllowYearZero bool
 }
@@ -39,7 +39,7 @@ type Part struct {
 type call struct {
 	Load   meta.LoadID
 	Upload UploadID
-	Begin  *Part
+	Begin  *UploadHeader
 	End    bool
 	Batch  int64
 	Rows   []byte `msg:",zerocopy"`

@@ -28,7 +28,7 @@ func (n *node) facade() *facade { return &facade{n, n.directory, n.catalog, n.op
 // Now implements [api.Cluster].
 func (n *node) Now() base.Time { return n.clock.Now() }
 
-func (n *node) Doubts(key *meta.Key) bool { return n.clock.Doubts(key) }
+func (n *node) MayHaveExpired(key *meta.Key) bool { return n.clock.MayHaveExpired(key) }
 
 // Locate implements [export.Source].
 func (n *node) Locate(key base.Key) (meta.Range, bool) { return n.ranges.Find(key) }
@@ -86,7 +86,7 @@ func (n *node) Pieces(ctx context.Context, ts base.Timestamp, section base.Exten
 }
 
 // BeginPart implements [api.Cluster].
-func (n *node) BeginPart(ctx context.Context, load meta.LoadID, p ingest.Part) (ingest.UploadID, error) {
+func (n *node) BeginPart(ctx context.Context, load meta.LoadID, p ingest.UploadHeader) (ingest.UploadID, error) {
 	if err := n.member.Load().splitter.CheckRoomAt(p.Span.Start); err != nil {
 		return "", err
 	}

@@ -72,7 +72,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 		Node: id.Node, Log: n.log.Load(), Store: db, Network: network, Combiner: n.transport.Combiner(), Logger: n.Logger, Clock: n.Clock.Now, Damaged: n.damage.Damaged(), Peers: others,
 		// Each entry of the log has a place in an index in memory.
 		LogBytes: min(int64(disk.TotalBytes/32), max(n.Memory.Scale.Bytes(512<<20), 128<<20)), Memory: n.Memory.Scale,
-		Forked: n.damage.NoteFork, InheritedTrust: n.inheritedTrust, Doubted: n.inquiry.Doubts, Alone: n.housekeeper.NoteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.damage.Fail, PaceCopy: network.PaceCopy,
+		Forked: n.damage.NoteFork, InheritedTrust: n.inheritedTrust, MaybeRolledBack: n.inquiry.MaybeRolledBack, Alone: n.housekeeper.NoteAlone, Open: machines.Open, Changed: func() { wait.Signal(nudged) }, Fail: n.damage.Fail, PaceCopy: network.PaceCopy,
 		Waiting: txnlink.NewInquirer(n.life, n.meta).NoteWaiter,
 		LooksUp: ranges.Recalls, Version: n.transport.Version, Gate: machines.Gate(n.Release, n.transport.Version),
 		Restart: n.damage.RestartForBadBlock, Down: n.book.Down, Delays: delayed,
@@ -121,7 +121,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 	n.registerMetrics(m)
 
 	go n.meta.Lead(n.life, control.Config{
-		Host: m.host, Router: m.router, Cluster: m.link, Book: n.book, Logger: n.Logger,
+		Host: m.host, Router: m.router, Cluster: m.link, Book: n.book, Logger: n.Logger, Wall: n.Clock.Wall,
 		Occupant: n.peers.Occupant, Crashed: n.crashed, MaxExports: n.MaxExports, MemoryLimit: n.Memory.Limit, DeadAfter: n.DeadAfter, ExportDeadAfter: n.ExportDeadAfter, OneObserver: n.OneObserver,
 	})
 	n.leases.Start(n.life, m.host)

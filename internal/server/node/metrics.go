@@ -21,7 +21,7 @@ func (n *node) registerMetrics(m *member) {
 	counter("peer_frames_total", "Frames sent to peers.", func() uint64 { return n.transport.Stats().FramesSent })
 	counter("peer_bytes_total", "Bytes sent to peers, bulk traffic apart.", func() uint64 { return n.transport.Stats().BytesSent })
 	gauge("pace_microseconds", "The least time between two batches of the live path. It is zero unless the node waits for cores.", func() int64 { return n.transport.Combiner().Pace().Microseconds() })
-	began := m.host.Log.Seq() // which jumps at each start
+	began := m.host.Log.Seq() // it has jumped to the number of this run
 	counter("log_syncs_total", "Synced appends to the Raft log.", func() uint64 { return m.host.Log.Seq() - began })
 	counter("saved_state_bytes_total", "What replicas have written to the store of their own state, rows and history apart.", m.host.SavedStateBytes)
 	counter("snapshot_bytes_total", "What the node has sent of replicas that are rebuilt or moved.", m.host.SnapshotBytes)

@@ -41,12 +41,15 @@ func (n *node) stop(m *member, handler api.Handler, server *http.Server) {
 		streams.Wait()
 	})
 	// The log has everything, so the checkpoint only shortens the next start. A full disk must not keep the node from stopping.
-	wait.AtMost(drainTime, func() {
+	flushed := wait.AtMost(drainTime, func() {
 		n.housekeeper.NoteReached()
 		m.host.SaveMarks() // an observer's rows must not be later than those
 		m.host.Checkpoint()
 		n.lastWords.LeaveFarewell(m.host, witnesses)
 	})
+	if !flushed {
+		n.Logger.Info("the disk is too slow for a last checkpoint, so the next start replays more of the log")
+	}
 }
 
 // close tidies up. The end of the process frees whatever that has no time for, and the next start empties the cache.

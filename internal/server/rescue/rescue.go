@@ -104,7 +104,7 @@ func (out *Replica) copyRows(w io.Writer, m *replay.Result, parts []*ranges.Rang
 			if _, err := w.Write(lines); err != nil {
 				return err
 			}
-			in.Start, out.Rows, out.Damaged = page.Next, out.Rows+len(page.Values), out.Damaged || len(page.Doubtful) > 0
+			in.Start, out.Rows, out.Damaged = page.Next, out.Rows+len(page.Values), out.Damaged || len(page.Tainted) > 0
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
@@ -46,6 +47,7 @@ func (d disk) stateless(from, until moment) source {
 
 // Each log begins at a moment when no write was prepared.
 func TestARowIsCurrentOrIsLeftOutBesideAStatelessReplicaThatIsAhead(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for seed := range *histories {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

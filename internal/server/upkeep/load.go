@@ -1,7 +1,6 @@
 package upkeep
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
+	"github.com/quarrytide/tidemark/internal/system/threads"
 )
 
 // saturatedCore is how much of each second a core is busy, on a node that can do no more.
@@ -27,7 +27,7 @@ func (k *Keeper) Load() meta.Load {
 
 // CoresSaturated reports whether the process kept all of its cores busy in about the last second.
 func (k *Keeper) CoresSaturated() bool {
-	return time.Duration(k.cpu.rate.Load()) > time.Duration(runtime.GOMAXPROCS(0))*saturatedCore
+	return time.Duration(k.cpu.rate.Load()) > time.Duration(threads.Cores())*saturatedCore
 }
 
 // diskLoad returns the part of the node's load that [control.PressureOf] looks at.

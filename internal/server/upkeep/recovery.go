@@ -216,16 +216,16 @@ func (k *Keeper) describe(ctx context.Context, m *replay.Result) (c recovery.Rep
 		committed = m.States[0]
 	}
 	if c.Knows, c.Unconfirmed, err = ranges.Audit(committed, m.Tail, m.States); err == nil && c.Damaged {
-		c.Doubtful, err = k.doubtsOf(ctx, m)
+		c.Doubtful, err = k.taintsOf(ctx, m)
 	}
 	return c, err
 }
 
-// doubtsOf returns the spans in which bad blocks hide a replica's rows. A block's bounds
+// taintsOf returns the spans in which bad blocks hide a replica's rows. A block's bounds
 // are no keys that an operator could read, so each span is widened to the rows around it.
-func (k *Keeper) doubtsOf(ctx context.Context, m *replay.Result) (spans []base.Span, _ error) {
+func (k *Keeper) taintsOf(ctx context.Context, m *replay.Result) (spans []base.Span, _ error) {
 	all := filedUnder(statemachine.RowSpace, m.Descriptor.Span)
-	var doubtful []statemachine.Interval
+	var tainted []statemachine.Interval
 	open := false // the last of those reaches beyond the last row so far
 	for in, lastRow := all, all.Start; in.Start < in.End; {
 		page := m.Page(in)
@@ -233,21 +233,21 @@ func (k *Keeper) doubtsOf(ctx context.Context, m *replay.Result) (spans []base.S
 			return nil, err
 		}
 		if open {
-			doubtful[len(doubtful)-1].End = in.Start
-			page.Doubtful = append(page.Doubtful, statemachine.Interval{Start: lastRow, End: max(in.Start, lastRow+"\x00")})
+			tainted[len(tainted)-1].End = in.Start
+			page.Tainted = append(page.Tainted, statemachine.Interval{Start: lastRow, End: max(in.Start, lastRow+"\x00")})
 		}
 		rows := slices.Concat([]string{lastRow}, page.Keys, []string{all.End})
-		for _, bad := range statemachine.Union(page.Doubtful) {
+		for _, bad := range statemachine.Union(page.Tainted) {
 			before, exact := slices.BinarySearch(rows, bad.Start)
 			if !exact {
 				before--
 			}
 			after, _ := slices.BinarySearch(rows, bad.End)
-			doubtful, open = append(doubtful, statemachine.Interval{Start: rows[before], End: rows[after]}), after == len(rows)-1
+			tainted, open = append(tainted, statemachine.Interval{Start: rows[before], End: rows[after]}), after == len(rows)-1
 		}
 		in.Start, lastRow = page.Next, rows[len(rows)-2]
 	}
-	for _, in := range statemachine.Union(doubtful) {
+	for _, in := range statemachine.Union(tainted) {
 		spans = append(spans, base.Span{Start: base.Key(in.Start[len(statemachine.RowSpace):]), End: base.Key(in.End[len(statemachine.RowSpace):])})
 	}
 	return spans, nil
@@ -287,7 +287,7 @@ func pageToSend(in statemachine.Interval, page store.Page, unsure []replay.Unsur
 		return sent
 	}
 	sent.Checked, sent.Shadowed, sent.Deleted = true, page.Shadowed, page.Deleted
-	for _, hidden := range page.Doubtful {
+	for _, hidden := range page.Tainted {
 		sent.Hidden = append(sent.Hidden, recovery.Interval(hidden))
 	}
 	for _, u := range unsure {

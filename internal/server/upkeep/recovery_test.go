@@ -19,6 +19,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/recovery"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/ranges"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
@@ -158,9 +159,15 @@ func checkSources(t *testing.T, truth moment, left []source) (lacking []string) 
 	return lacking
 }
 
-func TestARecoveredRowIsCurrentOrIsLeftOutAndNamed(t *testing.T) { recoverHistories(t, false) }
+func TestARecoveredRowIsCurrentOrIsLeftOutAndNamed(t *testing.T) {
+	quick.SkipUnlessLong(t)
+	recoverHistories(t, false)
+}
 
-func TestARecoveredRowIsCurrentThoughNoHeavyPutIsTriedAgain(t *testing.T) { recoverHistories(t, true) }
+func TestARecoveredRowIsCurrentThoughNoHeavyPutIsTriedAgain(t *testing.T) {
+	quick.SkipUnlessLong(t)
+	recoverHistories(t, true)
+}
 
 func recoverHistories(t *testing.T, abandons bool) {
 	for seed := range *histories {

@@ -3,7 +3,7 @@
 // A replica cannot tell a restart from the return of an old image of its disk. So it starts unconfirmed, and is
 // confirmed once it holds a committed entry that was proposed after it started. A quorum is a majority of confirmed
 // voters, or any set that shares two voters with every majority, so that one forgetful disk can hide nothing.
-// At least one of the shared voters must not be doubted, so two disks that are known to have gone back hide nothing either.
+// At least one of the shared voters must not be [MaybeRolledBack], so two disks that are known to have gone back hide nothing either.
 //
 // The rule is safe only if every change of voters is a joint change, and only while one disk of a group at most
 // has gone back without being confirmed since. This package's tests search a model of it exhaustively.
@@ -17,8 +17,8 @@ type State uint8
 const (
 	// Silent is a voter that has not agreed.
 	Silent State = iota
-	// Doubted is one that has agreed, and is unconfirmed, and whose disk has been shown to have gone back or has yet to be checked.
-	Doubted
+	// MaybeRolledBack is one that has agreed, and is unconfirmed, and whose disk has been shown to have gone back or has yet to be checked.
+	MaybeRolledBack
 	// Unconfirmed is one that has agreed, but may have forgotten what it did before it started.
 	Unconfirmed
 	// Confirmed is one that has agreed, and has forgotten nothing that matters.
@@ -38,7 +38,7 @@ func Reached(d base.Descriptor, state func(base.NodeID) State) bool {
 func withTieBreakers(d base.Descriptor, state func(base.NodeID) State) func(base.NodeID) State {
 	breaksTies := func(r base.Replica) bool { return r.Joining || r.Leaving }
 	agreed := count(d, breaksTies, func(n base.NodeID) bool { return state(n) != Silent })
-	if agreed < 2 || count(d, breaksTies, func(n base.NodeID) bool { return state(n) > Doubted }) == 0 {
+	if agreed < 2 || count(d, breaksTies, func(n base.NodeID) bool { return state(n) > MaybeRolledBack }) == 0 {
 		return state
 	}
 	return func(node base.NodeID) State {
@@ -107,6 +107,6 @@ func isQuorum(d base.Descriptor, votes side, state func(base.NodeID) State) bool
 		return true
 	}
 	agreed := count(d, votes, func(n base.NodeID) bool { return state(n) != Silent })
-	undoubted := count(d, votes, func(n base.NodeID) bool { return state(n) > Doubted })
-	return agreed >= voters-majority+2 && undoubted > voters-majority || voters == 1 && agreed == 1 // a lone voter has no witness to wait for
+	current := count(d, votes, func(n base.NodeID) bool { return state(n) > MaybeRolledBack })
+	return agreed >= voters-majority+2 && current > voters-majority || voters == 1 && agreed == 1 // a lone voter has no witness to wait for
 }

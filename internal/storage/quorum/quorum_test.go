@@ -98,7 +98,7 @@ func TestAQuorumOfATieSharesAVoterThatRemembersWithEveryOther(t *testing.T) {
 				continue
 			case quorum.Confirmed:
 				q.confirmed |= 1 << i
-			case quorum.Doubted:
+			case quorum.MaybeRolledBack:
 				q.doubted |= 1 << i
 			case quorum.Unconfirmed:
 			}

@@ -24,9 +24,9 @@ package raftlog
 //   - Record header: salt 8, payload length 4, bytes of this segment that were durable at the time 4, payload checksum 4, checksum
 //     of the above 4.
 //
-// The floor is the oldest segment still needed. Seq counts the synced appends, and jumps to the time of day in microseconds at each
-// start. The salt is random for each segment, and sets its records apart from a recycled file's old bytes. A payload is a series of
-// unsigned varints:
+// The floor is the oldest segment still needed. Seq counts the synced appends, and jumps to the run's number when a run begins
+// (see [Log.BeginRun]). The salt is random for each segment, and sets its records apart from a recycled file's old bytes.
+// A payload is a series of unsigned varints:
 //
 //	payload = seq floor count {mark} {change}
 //	mark    = node seq [run]                           with a run if 2^32 is added to the node's id

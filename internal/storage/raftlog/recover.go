@@ -44,7 +44,7 @@ func (l *Log) recover() error {
 	f.hasSpare.Store(hasSpare)
 
 	var tail image
-	doubtful, err := l.replay(ids, &tail)
+	tails, err := l.replay(ids, &tail)
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (l *Log) recover() error {
 	if err := f.dropTornTail(tail.data, l.Seq()); err != nil {
 		return err
 	}
-	for _, u := range doubtful {
+	for _, u := range tails {
 		if err := u.persist(); err != nil {
 			return err
 		}
@@ -103,7 +103,7 @@ func (u unvouched) persist() error {
 
 // replay applies the records from the floor on, and leaves the active segment's bytes in img. It returns
 // the end of that segment, after the end of the one before if no record shows that its seal was synced.
-func (l *Log) replay(ids []segmentID, img *image) (doubtful []unvouched, _ error) {
+func (l *Log) replay(ids []segmentID, img *image) (tails []unvouched, _ error) {
 	// The newest segment knows the floor. Files below it may be in any state.
 	f := l.files
 	newest := slices.Max(ids)
@@ -132,14 +132,14 @@ func (l *Log) replay(ids []segmentID, img *image) (doubtful []unvouched, _ error
 		f.add(s)
 		lastWritten := id == newest || id == newest-1 && newestIsEmpty
 		if lastWritten {
-			doubtful = append(doubtful, unvouched{s, img.synced, slices.Clone(img.data[img.synced:s.end])})
+			tails = append(tails, unvouched{s, img.synced, slices.Clone(img.data[img.synced:s.end])})
 		}
 		switch {
 		case err != nil:
 			return nil, err
 		case sealed:
 		case lastWritten: // if it is not the newest, a crash came before the seal
-			return doubtful, nil
+			return tails, nil
 		default:
 			return nil, errDamaged(s)
 		}

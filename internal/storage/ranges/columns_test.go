@@ -12,6 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine/machinetest"
 )
@@ -168,6 +169,7 @@ func (r *rig) checkSegments(madeAt base.Version) {
 }
 
 func TestColumnsChangeAmidWritesAndPins(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for _, version := range versionsMadeAt {
 		for seed := range uint64(40) {
 			c := &changingRange{

@@ -187,6 +187,9 @@ func NewSplitOf(d base.Descriptor, version base.Version, key base.Key, right bas
 	return c
 }
 
+// CountsDroppedSince is the first version that has [Command.CountsDropped].
+const CountsDroppedSince base.Version = 5
+
 // UpdatesSince is the version from which a [Write] may set columns, and names its operations.
 const UpdatesSince base.Version = 6
 

@@ -13,14 +13,14 @@ import (
 // Guessing is the ranges' [statemachine.Guessing].
 type Guessing struct{}
 
-// guesser is a range that applies its log past bad blocks. A command that meets none of its [doubts] goes as usual. Of the others,
+// guesser is a range that applies its log past bad blocks. A command that meets none of its [taints] goes as usual. Of the others,
 //   - one that would commit by itself is left out, and its rows become unsure, so no row ever has a version that was refused;
 //   - a prepare is held unless it is known to have been refused, so every commit finds its writes. Only a verdict applies it.
 //
 // So it holds every attempt that a sound replica does, and no write has its turn sooner than there.
 type guesser struct {
 	*Range
-	doubts  *doubts
+	taints  *taints
 	log     hindsight
 	done    int      // commands, with the present one
 	sureEnd base.Key // the keys from here on may have been split off
@@ -68,30 +68,30 @@ func commandIn(encoded []byte) *Command {
 
 // Open implements [statemachine.Guessing].
 func (Guessing) Open(state []byte, store statemachine.DamagedStore, commands statemachine.Commands) (statemachine.Guesser, error) {
-	g, err := openGuesser(state, newDoubts(store), commands)
+	g, err := openGuesser(state, newTaints(store), commands)
 	if err == nil {
-		g.doubts.highestSaved, g.doubts.hiddenTexts = g.state.HighestWrite, g.hiddenTextsIn(store)
+		g.taints.highestSaved, g.taints.hiddenTexts = g.state.HighestWrite, g.hiddenTextsIn(store)
 	}
 	return g, err
 }
 
 func (g *guesser) Child(state []byte, commands statemachine.Commands) (statemachine.Guesser, error) {
-	return openGuesser(state, g.doubts, commands)
+	return openGuesser(state, g.taints, commands)
 }
 
-func openGuesser(state []byte, d *doubts, commands statemachine.Commands) (*guesser, error) {
+func openGuesser(state []byte, d *taints, commands statemachine.Commands) (*guesser, error) {
 	r, err := Open(state, d)
 	if err != nil {
 		return nil, err
 	}
 	r.state.SegmentBytes = 1 << 50 // its totals go wrong, so it cannot cut a segment by them
-	r.guesser = &guesser{Range: r, doubts: d, log: hindsightOf(commands), sureEnd: r.span().End}
+	r.guesser = &guesser{Range: r, taints: d, log: hindsightOf(commands), sureEnd: r.span().End}
 	return r.guesser, nil
 }
 
-func (g *guesser) Unsure() map[string][][]byte { return g.doubts.Unsure() }
+func (g *guesser) Unsure() map[string][][]byte { return g.taints.Unsure() }
 
-// intercept takes a command from the range, if what it does is in doubt. It panics if that would concern more than some rows.
+// intercept takes a command from the range, if what it does is tainted. It panics if that would concern more than some rows.
 func (g *guesser) intercept(term uint64, c *Command) (_ Result, taken bool) {
 	switch {
 	case !g.span().Contains(c.Key):
@@ -108,10 +108,10 @@ func (g *guesser) intercept(term uint64, c *Command) (_ Result, taken bool) {
 		g.stray(receipt{c.Key, c.Decide.Repeat})
 		g.abort(c.Decide.Txn)
 		if c.Decide.Failure == nil {
-			g.doubts.veto = max(g.doubts.veto, c.Decide.Txn.Began+1)
+			g.taints.veto = max(g.taints.veto, c.Decide.Txn.Began+1)
 		}
 		return Result{Status: Aborted}, true
-	case c.Split != nil && g.doubts.strayed && slices.ContainsFunc(g.state.Pins, func(p Pin) bool { return p.Sealed && !p.Ready }): // but it may be
+	case c.Split != nil && g.taints.strayed && slices.ContainsFunc(g.state.Pins, func(p Pin) bool { return p.Sealed && !p.Ready }): // but it may be
 		if !g.log.splitOff(g.done, c.Split) {
 			g.sureEnd = min(g.sureEnd, c.Key)
 			break
@@ -136,11 +136,11 @@ func (g *guesser) Apply(term uint64, encoded []byte) statemachine.Outcome {
 	out := g.dispatch(term, &c)
 	if c.OnePhase != nil && out.Reply.(*Result).Status == OK { // it has replaced any unsure row
 		for _, w := range c.OnePhase.Writes {
-			delete(g.doubts.rows, w.Key)
+			delete(g.taints.rows, w.Key)
 		}
 	}
 	for _, v := range c.Verdicts() {
-		if waiting := g.prepared[v.Txn]; waiting != nil && g.doubts.strayed {
+		if waiting := g.prepared[v.Txn]; waiting != nil && g.taints.strayed {
 			g.mayHaveDeleted(waiting.Writes, waiting.TS)
 		}
 	}
@@ -151,21 +151,21 @@ func (w *Write) tests() bool { return w.IfVersion != nil || len(w.Adds) > 0 || l
 
 func (g *guesser) isUnsure(key base.Key) bool {
 	g.current(key) // which finds out whether it can be read
-	return g.doubts.rows[key] != nil
+	return g.taints.rows[key] != nil
 }
 
 // isContested reports whether a sound replica may have other holders or another claim on a key.
 func (g *guesser) isContested(key base.Key) bool {
 	l := g.locks[key]
 	if l == nil {
-		delete(g.doubts.locks, key)
+		delete(g.taints.locks, key)
 	}
-	return key >= g.sureEnd || g.doubts.locks[key] || g.doubts.claims[key] > g.state.Now || g.doubts.strayed && l != nil && len(l.committed) > 0
+	return key >= g.sureEnd || g.taints.locks[key] || g.taints.claims[key] > g.state.Now || g.taints.strayed && l != nil && len(l.committed) > 0
 }
 
 func (g *guesser) isSurelyLocked(w Write) bool {
 	l := g.locks[w.Key]
-	return l != nil && slices.ContainsFunc(l.undecided, func(h holder) bool { return !g.doubts.attempts[h.txn.Txn] })
+	return l != nil && slices.ContainsFunc(l.undecided, func(h holder) bool { return !g.taints.attempts[h.txn.Txn] })
 }
 
 func (g *guesser) surelyFails(w Write) bool {
@@ -178,7 +178,7 @@ func (g *guesser) surelyFails(w Write) bool {
 
 // mayBeStale reports whether a row's floor may lie on either side of a timestamp.
 func (g *guesser) mayBeStale(key base.Key, ts base.Timestamp) bool {
-	v, d := g.current(key), g.doubts
+	v, d := g.current(key), g.taints
 	if u := d.rows[key]; u != nil {
 		return ts <= max(v.TS, u.guessed, d.highestSaved, d.highestDelete, g.state.HighestDelete)
 	}
@@ -187,9 +187,9 @@ func (g *guesser) mayBeStale(key base.Key, ts base.Timestamp) bool {
 
 // hasOutcome is sure of a yes, since no outcome is recorded on a guess.
 func (g *guesser) hasOutcome(at receipt) (has, sure bool) {
-	failures := g.doubts.failures
+	failures := g.taints.failures
 	_, has = g.recall(at.key, at.repeat)
-	if !has && (g.doubts.failures > failures || g.doubts.receipts[at]) {
+	if !has && (g.taints.failures > failures || g.taints.receipts[at]) {
 		g.stray(at)
 		return false, false
 	}
@@ -199,7 +199,7 @@ func (g *guesser) hasOutcome(at receipt) (has, sure bool) {
 // mayBeFree reports whether a receipt's holder, other than one attempt, may have been refused.
 func (g *guesser) mayBeFree(at receipt, but TxnID) bool {
 	holder := g.receipts[at]
-	return holder != nil && holder.Txn != but && g.doubts.attempts[holder.Txn]
+	return holder != nil && holder.Txn != but && g.taints.attempts[holder.Txn]
 }
 
 func (g *guesser) foreseesOnePhase(term uint64, anchor base.Key, c *OnePhase) bool {
@@ -212,7 +212,7 @@ func (g *guesser) foreseesOnePhase(term uint64, anchor base.Key, c *OnePhase) bo
 	}
 	return sure && !slices.ContainsFunc(c.Writes, func(w Write) bool {
 		return g.isContested(w.Key) || g.isUnsure(w.Key) && w.tests() || g.mayBeStale(w.Key, c.TS)
-	}) && !g.doubtsWeight(c)
+	}) && !g.isWeightTainted(c)
 }
 
 func (g *guesser) foreseesPrepare(c *Prepare) bool {
@@ -220,7 +220,7 @@ func (g *guesser) foreseesPrepare(c *Prepare) bool {
 		return true
 	}
 	repeated, sure := g.hasOutcome(c.receipt())
-	return repeated || sure && !g.mayBeFree(c.receipt(), c.Txn) && c.Txn.Began >= g.doubts.veto &&
+	return repeated || sure && !g.mayBeFree(c.receipt(), c.Txn) && c.Txn.Began >= g.taints.veto &&
 		!slices.ContainsFunc(c.Writes, func(w Write) bool { return g.isContested(w.Key) || g.isUnsure(w.Key) })
 }
 
@@ -233,12 +233,12 @@ func (g *guesser) foreseesDecide(anchor base.Key, c *Decide) bool {
 	if c.Failure != nil {
 		return repeated || sure && anchor < g.sureEnd && !g.mayBeFree(at, c.Txn)
 	}
-	return repeated || sure && (c.TS != 0 || !g.doubts.attempts[c.Txn])
+	return repeated || sure && (c.TS != 0 || !g.taints.attempts[c.Txn])
 }
 
 // stray notes that a command may have gone otherwise. It may have been overdue, and may have left an outcome under a receipt.
 func (g *guesser) stray(at receipt) {
-	d := g.doubts
+	d := g.taints
 	d.strayed, d.veto = true, max(d.veto, g.state.Now.Add(-longestFlight/4))
 	if at.repeat != "" {
 		d.receipts[at] = true
@@ -259,12 +259,12 @@ func (g *guesser) leaveOut(anchor base.Key, c *OnePhase) {
 
 func (g *guesser) mayHaveDeleted(writes []Write, ts base.Timestamp) {
 	if slices.ContainsFunc(writes, func(w Write) bool { return w.Replace && len(w.Row) == 0 }) {
-		g.doubts.highestDelete = max(g.doubts.highestDelete, ts)
+		g.taints.highestDelete = max(g.taints.highestDelete, ts)
 	}
 }
 
 func (g *guesser) suppose(w Write, ts base.Timestamp) *unsureRow {
-	return g.doubts.suppose(g.Range, w, g.current(w.Key), ts)
+	return g.taints.suppose(g.Range, w, g.current(w.Key), ts)
 }
 
 // unconditional returns a write that does the same wherever this one passes.
@@ -279,20 +279,20 @@ func (w Write) unconditional() Write {
 func (g *guesser) holdUnchecked(c *Prepare) Result {
 	g.stray(receipt{})
 	passed, refused := g.log.fateOf(g.done, c)
-	rivalled := g.receipts[c.receipt()] != nil || g.doubts.receipts[c.receipt()]
+	rivalled := g.receipts[c.receipt()] != nil || g.taints.receipts[c.receipt()]
 	if mayWait := g.mayConflict(c.Writes) || rivalled; !passed {
-		g.doubtClaims(c, mayWait)
+		g.taintClaims(c, mayWait)
 	}
 	if refused || !passed && slices.ContainsFunc(c.Writes, g.surelyFails) {
 		return Result{Status: Die}
 	}
-	g.doubts.attempts[c.Txn] = !passed
+	g.taints.attempts[c.Txn] = !passed
 	if rivalled {
 		g.stray(c.receipt())
 	}
 	olds := make([]Version, len(c.Writes))
 	for i, w := range c.Writes {
-		olds[i], g.doubts.locks[w.Key] = g.current(w.Key), true
+		olds[i], g.taints.locks[w.Key] = g.current(w.Key), true
 	}
 	return Result{TS: g.admit(c, olds)}
 }
@@ -308,28 +308,28 @@ func (g *guesser) mayConflict(writes []Write) (may bool) {
 	return may
 }
 
-// doubtClaims notes that a prepare may have kept its claims, or if it may have waited, made new ones.
-func (g *guesser) doubtClaims(c *Prepare, mayWait bool) {
+// taintClaims notes that a prepare may have kept its claims, or if it may have waited, made new ones.
+func (g *guesser) taintClaims(c *Prepare, mayWait bool) {
 	for _, w := range c.Writes {
-		until := g.doubts.claims[w.Key]
+		until := g.taints.claims[w.Key]
 		if held := g.claims[w.Key]; mayWait || held.Age == c.Age {
 			until = max(until, held.Until)
 		}
 		if mayWait {
 			until = max(until, g.state.Now.Add(claimTime+c.Linger))
 		}
-		g.doubts.claims[w.Key] = until
+		g.taints.claims[w.Key] = until
 	}
 }
 
 // turn is [Range.evaluate] for a committed write to an unsure row. Its conditions are known to have held.
 func (g *guesser) turn(w *Write, ts base.Timestamp, old Version) schema.Row {
 	if u := g.suppose(*w, ts); w.Replace && ts > u.guessed {
-		delete(g.doubts.rows, w.Key)
+		delete(g.taints.rows, w.Key)
 	}
 	row, failure := g.evaluate(new(w.unconditional()), old)
 	if failure != nil { // the range takes that for a deletion
-		g.doubts.highestDelete = max(g.doubts.highestDelete, ts)
+		g.taints.highestDelete = max(g.taints.highestDelete, ts)
 	}
 	return row
 }
@@ -349,7 +349,7 @@ func (g *guesser) Skip(command []byte) {
 // End gives up the writes that wait for a key, if a write that was left out may have come after one of them.
 func (g *guesser) End() []byte {
 	for key, l := range g.locks {
-		if u := g.doubts.rows[key]; u != nil && len(l.committed) > 0 && l.committed[0].ts < u.guessed {
+		if u := g.taints.rows[key]; u != nil && len(l.committed) > 0 && l.committed[0].ts < u.guessed {
 			g.release(key)
 		}
 	}

@@ -41,8 +41,8 @@ func (r *Range) hiddenTextsIn(store statemachine.DamagedStore) hiddenTexts {
 	}
 }
 
-// doubtsWeight reports whether a sound replica may differ on whether a transaction is [Heavy].
-func (g *guesser) doubtsWeight(c *OnePhase) bool {
+// isWeightTainted reports whether a sound replica may differ on whether a transaction is [Heavy].
+func (g *guesser) isWeightTainted(c *OnePhase) bool {
 	if !slices.ContainsFunc(c.Writes, func(w Write) bool { return g.isUnsure(w.Key) }) {
 		return false
 	}
@@ -50,14 +50,14 @@ func (g *guesser) doubtsWeight(c *OnePhase) bool {
 	cells, _ := g.columns.StoredBound()
 	hidden := map[base.Key]int64{}
 	for _, w := range c.Writes {
-		length, u := len(g.current(w.Key).Row), g.doubts.rows[w.Key]
+		length, u := len(g.current(w.Key).Row), g.taints.rows[w.Key]
 		if u == nil {
 			most += int64(length)
 			continue
 		}
 		most += int64(max(length, u.longest)+u.set) + cells
 		if u.hidden {
-			segment, bytes := g.doubts.hiddenTexts(w.Key)
+			segment, bytes := g.taints.hiddenTexts(w.Key)
 			hidden[segment] = bytes
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine/machinetest"
 )
@@ -88,6 +89,7 @@ func TestALoadWhileAPinIsArmedMakesPiecesOfTheUsualSize(t *testing.T) {
 
 // Writes come on both sides of an armed pin's timestamp, in bursts that fill or empty a stretch of keys, with splits and releases between.
 func TestInstantsReadTheSameWhateverIsWrittenAroundThem(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for seed := range uint64(6) {
 		random, all := rand.New(rand.NewPCG(seed, 0)), []*rig{newSmallRig(t)}
 		owner := func(id int) *rig {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -170,6 +171,7 @@ func TestCleanupSparesARewriteOfTheSameKey(t *testing.T) {
 }
 
 func TestAScanCrosses100000DeletedKeys(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	const gap = 100_000
 	r := newRig(t)
 	puts, deletes := make([]Write, gap), make([]Write, gap)

@@ -9,10 +9,10 @@ import (
 )
 
 // Whether a transaction succeeds depends on all of its rows, but what it then does to each depends on that row alone.
-// So a row that a [trace] doubts can be made again, once it is known which of its writes have been applied.
+// So a row that a [trace] taints can be made again, once it is known which of its writes have been applied.
 
-// doubtedRow is a row as it was when it was first doubted, and the writes that it may have had since.
-type doubtedRow struct {
+// taintedRow is a row as it was when it was first tainted, and the writes that it may have had since.
+type taintedRow struct {
 	before Version
 	known  bool           // whether before is
 	floor  base.Timestamp // no earlier write was above it
@@ -30,11 +30,11 @@ type possibleWrite struct {
 	epoch   Epoch
 }
 
-func (t *trace) doubt(key base.Key) *doubtedRow {
+func (t *trace) taint(key base.Key) *taintedRow {
 	if row := t.rows[key]; row != nil {
 		return row
 	}
-	row := &doubtedRow{before: t.r.current(key), known: t.knows(key), floor: t.r.state.HighestWrite}
+	row := &taintedRow{before: t.r.current(key), known: t.knows(key), floor: t.r.state.HighestWrite}
 	t.rows[key] = row
 	if row.before.Row != nil {
 		row.floor = row.before.TS
@@ -42,16 +42,16 @@ func (t *trace) doubt(key base.Key) *doubtedRow {
 	if l := t.r.locks[key]; l != nil {
 		t.mayDelete = t.mayDelete || row.before.Row == nil
 		for _, h := range slices.Concat(l.undecided, l.committed) {
-			t.doubtWrites([]Write{*h.write}, possibleWrite{txn: &h.txn.Txn, ts: h.txn.TS})
+			t.taintWrites([]Write{*h.write}, possibleWrite{txn: &h.txn.Txn, ts: h.txn.TS})
 			*h.write = Write{Key: key} // which cannot fail
 		}
 	}
 	return row
 }
 
-func (t *trace) doubtWrites(writes []Write, like possibleWrite) {
+func (t *trace) taintWrites(writes []Write, like possibleWrite) {
 	for _, like.Write = range writes {
-		row := t.doubt(like.Key)
+		row := t.taint(like.Key)
 		row.writes = append(row.writes, like)
 		t.mayDelete = t.mayDelete || len(like.Row) == 0 && (like.Replace || len(like.Adds)+len(like.Sets) == 0)
 	}
@@ -66,8 +66,8 @@ func (t *trace) End(goal statemachine.Machine, atGoal statemachine.Lookup) {
 	}
 }
 
-// applied returns the writes that the goal has applied to a row since it was first doubted, in order.
-func (t *trace) applied(row *doubtedRow, goal *Range, atGoal statemachine.Lookup) (applied []possibleWrite, known bool) {
+// applied returns the writes that the goal has applied to a row since it was first tainted, in order.
+func (t *trace) applied(row *taintedRow, goal *Range, atGoal statemachine.Lookup) (applied []possibleWrite, known bool) {
 	for _, w := range row.writes {
 		var was bool
 		switch {
@@ -105,7 +105,7 @@ func (w *possibleWrite) succeeded(goal *Range, atGoal statemachine.Lookup) (did,
 }
 
 // redo stores the row that some writes lead to, and the versions that they replace, as far as those are known.
-func (t *trace) redo(key base.Key, row *doubtedRow, applied []possibleWrite) {
+func (t *trace) redo(key base.Key, row *taintedRow, applied []possibleWrite) {
 	now, known, linkKnown := row.before, row.known, row.known
 	for _, w := range applied {
 		if !known && !w.Replace {

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine/machinetest"
 )
 
@@ -172,6 +173,7 @@ type contest struct {
 }
 
 func TestLocksAgreeWithANaiveModel(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	reached := map[string]int{}
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {

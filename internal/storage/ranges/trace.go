@@ -9,14 +9,14 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-// trace applies the commands whose effects are certain, and passes over the others. It then doubts all that those name,
+// trace applies the commands whose effects are certain, and passes over the others. It then taints all that those name,
 // and so passes over every later command that depends on any of that. See journal/mending-from-several-copies.md.
 type trace struct {
 	r      *Range
 	follow base.Key
 	stored statemachine.Lookup
 
-	rows     map[base.Key]*doubtedRow // with their history, locks and claims
+	rows     map[base.Key]*taintedRow // with their history, locks and claims
 	outcomes map[string]bool          // by the keys of their records
 	receipts map[receipt]bool         // that may be held, or have an outcome
 	skipped  map[TxnID]*Prepare       // that have no verdict yet
@@ -35,7 +35,7 @@ type trace struct {
 func (r *Range) Trace(follow base.Key, stored statemachine.Lookup) statemachine.Trace {
 	t := &trace{
 		r: r, follow: follow, stored: stored, latest: r.state.HighestWrite,
-		rows: map[base.Key]*doubtedRow{}, outcomes: map[string]bool{}, receipts: map[receipt]bool{}, skipped: map[TxnID]*Prepare{}, verdicts: map[TxnID]base.Timestamp{},
+		rows: map[base.Key]*taintedRow{}, outcomes: map[string]bool{}, receipts: map[receipt]bool{}, skipped: map[TxnID]*Prepare{}, verdicts: map[TxnID]base.Timestamp{},
 		ownShelves: slices.ContainsFunc(r.state.Buckets, func(b Bucket) bool { return b.Shelf != commonShelf }),
 	}
 	r.store = certainStore{r.store, t}
@@ -48,13 +48,13 @@ func (r *Range) Trace(follow base.Key, stored statemachine.Lookup) statemachine.
 	for key, l := range r.locks {
 		t.latest = max(t.latest, l.highest())
 		if !t.knows(key) {
-			t.doubt(key)
+			t.taint(key)
 		}
 	}
 	return t
 }
 
-// certainStore drops what the holders of a doubted row's lock write. They are still applied, for the sake of their other rows.
+// certainStore drops what the holders of a tainted row's lock write. They are still applied, for the sake of their other rows.
 type certainStore struct {
 	statemachine.Store
 	t *trace
@@ -130,7 +130,7 @@ func (t *trace) canFollow(c *Command) bool {
 	return true
 }
 
-// passesOver reports whether a command's effects are uncertain, and then doubts all that it could change.
+// passesOver reports whether a command's effects are uncertain, and then taints all that it could change.
 func (t *trace) passesOver(c *Command) bool {
 	switch r := t.r; {
 	case c.OnePhase != nil && r.holdsAll(c.OnePhase.Writes):
@@ -148,7 +148,7 @@ func (t *trace) passesOver(c *Command) bool {
 		t.noteVerdicts(c)
 		r.abort(c.Decide.Txn)
 		if c.Decide.Failure != nil {
-			t.doubtOutcome(at)
+			t.taintOutcome(at)
 		} else {
 			t.veto = max(t.veto, c.Decide.Txn.Began+1)
 		}
@@ -168,7 +168,7 @@ func (t *trace) passesOverOnePhase(at receipt, c *OnePhase) bool {
 	if c.Began != 0 {
 		t.mayVeto(c.Began)
 	}
-	t.doubtWrites(c.Writes, possibleWrite{ts: c.TS, outcome: t.doubtOutcome(at), epoch: t.r.epoch()})
+	t.taintWrites(c.Writes, possibleWrite{ts: c.TS, outcome: t.taintOutcome(at), epoch: t.r.epoch()})
 	return true
 }
 
@@ -181,7 +181,7 @@ func (t *trace) passesOverPrepare(c *Prepare) bool {
 	}
 	t.mayVeto(c.Txn.Began)
 	t.skipped[c.Txn], t.receipts[c.receipt()] = c, true
-	t.doubtWrites(c.Writes, possibleWrite{txn: &c.Txn})
+	t.taintWrites(c.Writes, possibleWrite{txn: &c.Txn})
 	return true
 }
 
@@ -215,8 +215,8 @@ func (t *trace) recall(at receipt) (found, certain bool) {
 	return found, certain
 }
 
-// doubtOutcome returns the key under which an outcome would now be recorded, if any.
-func (t *trace) doubtOutcome(at receipt) string {
+// taintOutcome returns the key under which an outcome would now be recorded, if any.
+func (t *trace) taintOutcome(at receipt) string {
 	if at.repeat == "" {
 		return ""
 	}
@@ -249,7 +249,7 @@ func (t *trace) noteVerdict(id TxnID, ts base.Timestamp) {
 	}
 	t.verdicts[id], t.latest = ts, max(t.latest, ts)
 	if c := t.skipped[id]; c != nil && ts != 0 {
-		delete(t.outcomes, t.doubtOutcome(c.receipt()))
+		delete(t.outcomes, t.taintOutcome(c.receipt()))
 		t.r.record(c.receipt().key, c.Receipt, false, Outcome{TS: ts, Txn: id})
 	}
 	delete(t.skipped, id)
@@ -264,7 +264,7 @@ func (t *trace) rowPrefix(key string) (string, bool) {
 	return prefix, shelved && !t.ownShelves
 }
 
-func (t *trace) Doubts(key string) bool {
+func (t *trace) IsTainted(key string) bool {
 	if prefix, ok := t.rowPrefix(key); ok {
 		row := t.rows[base.Key(key[len(prefix):])]
 		if row == nil || prefix == statemachine.RowSpace {
@@ -279,9 +279,9 @@ func (t *trace) Doubts(key string) bool {
 	return !slices.ContainsFunc(t.fixed, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
-func (t *trace) Doubted(in statemachine.Interval) (keys []string, known bool) {
+func (t *trace) TaintedIn(in statemachine.Interval) (keys []string, known bool) {
 	add := func(key string) {
-		if in.Contains(key) && t.Doubts(key) {
+		if in.Contains(key) && t.IsTainted(key) {
 			keys = append(keys, key)
 		}
 	}
@@ -294,5 +294,5 @@ func (t *trace) Doubted(in statemachine.Interval) (keys []string, known bool) {
 	for key := range t.outcomes {
 		add(key)
 	}
-	return keys, strings.HasPrefix(in.Start, statemachine.RepeatSpace) || !t.Doubts(in.Start)
+	return keys, strings.HasPrefix(in.Start, statemachine.RepeatSpace) || !t.IsTainted(in.Start)
 }

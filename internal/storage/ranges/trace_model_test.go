@@ -96,27 +96,27 @@ func (w *tracing) apply(c Command) *Result {
 	return result
 }
 
-// end returns the keys that the trace doubts, and an error if it is wrong about any other.
-func (w *tracing) end(atGoal statemachine.Lookup) (doubted []string, _ error) {
+// end returns the keys that the trace taints, and an error if it is wrong about any other.
+func (w *tracing) end(atGoal statemachine.Lookup) (tainted []string, _ error) {
 	w.trace.End(w.sound, atGoal)
 	w.dropIdleLinks()
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(w.whole.records)), maps.Keys(w.holed.records))
 	for _, in := range w.sound.Intervals() {
-		listed, known := w.trace.Doubted(in)
-		doubted = append(doubted, listed...)
+		listed, known := w.trace.TaintedIn(in)
+		tainted = append(tainted, listed...)
 		for _, key := range keys {
 			switch {
 			case !in.Contains(key):
-			case w.trace.Doubts(key) != (!known || slices.Contains(listed, key)):
+			case w.trace.IsTainted(key) != (!known || slices.Contains(listed, key)):
 				return nil, fmt.Errorf("it is of two minds about %q", key)
-			case !w.trace.Doubts(key) && !w.holed.hidden[key] && !bytes.Equal(w.holed.Get(key), w.whole.Get(key)):
+			case !w.trace.IsTainted(key) && !w.holed.hidden[key] && !bytes.Equal(w.holed.Get(key), w.whole.Get(key)):
 				return nil, fmt.Errorf("it has %x under %q, and not %x", w.holed.Get(key), key, w.whole.Get(key))
-			case !w.trace.Doubts(key) && !bytes.Equal(w.holed.records[key], w.whole.Get(key)):
+			case !w.trace.IsTainted(key) && !bytes.Equal(w.holed.records[key], w.whole.Get(key)):
 				return nil, fmt.Errorf("it takes %q to be unchanged", key)
 			}
 		}
 	}
-	return doubted, nil
+	return tainted, nil
 }
 
 // dropIdleLinks takes from the sound replica's rows the links that the trace has done without, if no pin is old enough for those to have an effect.
@@ -178,10 +178,10 @@ func TestATraceIsRightAfterEveryShortLog(t *testing.T) {
 					open = open[:len(open)-1]
 				}
 			}
-			doubted, err := w.end(w.whole.lookUp)
+			tainted, err := w.end(w.whole.lookUp)
 			for id := range 3 {
-				if err != nil || id != hidden && slices.Contains(doubted, rowKey(id)) {
-					t.Fatalf("after log %d without row %d, it doubts %q: %v", log, hidden, doubted, err)
+				if err != nil || id != hidden && slices.Contains(tainted, rowKey(id)) {
+					t.Fatalf("after log %d without row %d, it doubts %q: %v", log, hidden, tainted, err)
 				}
 			}
 		}
@@ -282,6 +282,7 @@ func TestATraceIsRightAfterRandomLogs(t *testing.T) {
 }
 
 func TestATraceIsRightAfterRandomLogsOfWideRows(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	traceRandomLogs(t, quickOrLong(1000, 12000), func(l *randomLog) {
 		l.tracing, l.values, l.undo = newTracingOf(wideDefinition, 1500), map[int]cellValues{}, l.IntN(4) > 0
 		l.steps(100)

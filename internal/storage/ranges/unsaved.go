@@ -52,7 +52,7 @@ func (r *Range) UnsavedRows(logs [][][]byte, stored func(keys map[string]bool) (
 		return nil, err
 	}
 	get := func(key string) []byte { return archived.Records[key] }
-	txns, d := possibleWrites(logs, table, get), newDoubts(nil)
+	txns, d := possibleWrites(logs, table, get), newTaints(nil)
 	isSure := func(key base.Key) bool {
 		record := statemachine.RowSpace + string(key)
 		return get(record) != nil && !archived.Shadowed[record] && d.rows[key] == nil && r.span().Contains(key)

@@ -9,9 +9,12 @@ type VersionSum uint64
 // ofNoRows begins a sum.
 const ofNoRows VersionSum = 1
 
-// firstSum returns that of a new range, which has one from cluster version 5.
+// versionSumsSince is the cluster version from which a new range has a sum.
+const versionSumsSince base.Version = 5
+
+// firstSum returns that of a new range.
 func firstSum(version base.Version) VersionSum {
-	if version < 5 {
+	if version < versionSumsSince {
 		return 0
 	}
 	return ofNoRows

@@ -1,15 +1,20 @@
 package replica
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/wait"
 	"github.com/quarrytide/tidemark/internal/system/workqueue"
 )
 
@@ -105,4 +110,33 @@ func TestEveryRangeThatANodeLeadsCanWaitForItsDiskAtOnce(t *testing.T) {
 		time.Sleep(read)
 		must.Equal(t, "the time that a read in every range takes", readAll(), read)
 	})
+}
+
+func TestRowsAreReadAheadUnlessTheCoresAreFull(t *testing.T) {
+	for pace, want := range map[time.Duration]bool{0: true, fullCoresPace / 2: true, fullCoresPace: false} {
+		withRig(t, 1, 1, func(t *testing.T, r *rig) {
+			keys := strings.Fields("k j i h g f e d c b")
+			for _, key := range keys {
+				r.check(propose(r.leader("k", 1), key+" "+strings.Repeat(rand.Text(), 1400))) // too long for the row cache
+			}
+			r.checkpoint(1)
+			r.crash(1)
+			var slow atomic.Bool
+			r.startOn(1, errorfs.Wrap(r.disks[1], errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if slow.Load() && op.Kind == errorfs.OpFileReadAt {
+					time.Sleep(time.Millisecond)
+				}
+				return nil
+			})))
+			h, leader := r.host(1), r.leader("k", 1)
+			h.raft.combiner.SetPace(pace)
+			go h.raft.combiner.Beat(h.ctx, func(d time.Duration) { _ = wait.For(h.ctx, d) })
+			slow.Store(true)
+			for _, key := range keys {
+				r.check(propose(leader, key+" +"))
+			}
+			slow.Store(false)
+			must.Equal(t, fmt.Sprint("it reads ahead at a pace of ", pace), leader.Machine().(*notebook).listings.Load() > 0, want)
+		})
+	}
 }

@@ -33,8 +33,8 @@ type group struct {
 
 	ticksWithoutQuorum, ticksUnsettled int
 
-	structural bool // this round has a proposal that was marked so
-	probing    bool // this round, an empty append may be what finds a follower's place
+	proposed proposalKind // the highest of this round
+	probing  bool         // this round, an empty append may be what finds a follower's place
 
 	readsForProbe bool // Raft is making an append that may be a probe
 	readsToApply  bool // Raft is handing out committed entries
@@ -278,8 +278,8 @@ func (g *group) process() {
 		if rd.SoftState != nil || !raft.IsEmptyHardState(rd.HardState) && rd.Term != g.hard.Term {
 			g.noteLeader()
 		}
-		if g.structural && len(rd.Entries) > 0 {
-			g.readBarrier.structural = g.lastIndex
+		if len(rd.Entries) > 0 {
+			g.readBarrier.note(g.proposed, g.lastIndex)
 		}
 		if !raft.IsEmptyHardState(rd.HardState) {
 			g.hard = rd.HardState
@@ -294,7 +294,7 @@ func (g *group) process() {
 	}
 	g.handOutEarly()
 	g.scheduleHeld()
-	g.structural, g.probing = false, false
+	g.proposed, g.probing = plainCommand, false
 	g.readBarrier.grant(g.appliedIndex)
 	confirming := g.leading && g.confirmMembers()
 	if awaits := confirming || g.invitation != nil || g.moreToApply || g.leading && g.appliedIndex < g.readBarrier.structural; g.awaitsApply.Swap(awaits) != awaits && awaits {

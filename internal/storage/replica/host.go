@@ -93,8 +93,8 @@ type Config struct {
 	Damaged bool
 	// TrustDisks is [Host.Vouch] from the start.
 	TrustDisks bool
-	// Doubted, if it is set, says whether a range's replica counts as [quorum.Doubted] while it is unconfirmed. It must not block.
-	Doubted func(base.RangeID) bool
+	// MaybeRolledBack, if it is set, says whether a range's replica counts as [quorum.MaybeRolledBack] while it is unconfirmed. It must not block.
+	MaybeRolledBack func(base.RangeID) bool
 	// InheritedTrust is that of the host that this one replaces, if nothing can have happened to the disk in between.
 	InheritedTrust DiskTrust
 	// Peers are the other storage nodes. A damaged host asks them if it cannot read its replicas' state.

@@ -96,9 +96,3 @@ func (h *Host) ReleaseDiscards(through uint64) bool {
 	})
 	return released.Load()
 }
-
-// recordCommit syncs the commit index, which otherwise waits for the next entries. Members that
-// forgot a change in a power cut would wait for the vote of a replica that has since been deleted.
-func (r *Replica) recordCommit(index uint64) {
-	_ = r.host.writer.RecordCommit(r.rangeID, r.id, index) // fails only when the host stops
-}

@@ -176,7 +176,7 @@ func (r *Replica) proposeAs(ctx context.Context, proposal uint64, change raftpb.
 	}
 	result := make(chan error, 1)
 	r.host.steps.Push(func() {
-		r.submit(proposal, true, func(_ []byte, err error) { result <- err },
+		r.submit(proposal, changeOfMembers, func(_ []byte, err error) { result <- err },
 			func(g *group) error { return g.raft.ProposeConfChange(change) })
 	})
 	select {
@@ -193,15 +193,35 @@ func (r *Replica) appliedTerm() uint64 {
 	return term
 }
 
+// recordChanges must come before some committed entries are applied. If they have a change of members, it syncs the commit index, which otherwise waits for
+// the next entries. Members that forgot a change in a power cut would wait for the vote of a replica that has since been deleted.
+//
+// It waits without r.mu, since on a slow disk that would stop the meta leader's heartbeats. It asks with r.mu, so that the write comes before the log is dropped.
+func (r *Replica) recordChanges(committed []raftpb.Entry) {
+	var last uint64
+	for i := range committed {
+		if committed[i].Type != raftpb.EntryNormal {
+			last = committed[i].Index
+		}
+	}
+	if last == 0 || r.Observes() {
+		return
+	}
+	await := func() error { return nil }
+	r.mu.Lock()
+	if !r.stopped {
+		await = r.host.writer.RecordCommit(r.rangeID, r.id, last)
+	}
+	r.mu.Unlock()
+	_ = await() // fails only when the host stops
+}
+
 // applyChange applies a change of members to the machine. It returns the change for Raft to make, or nil if that
 // has been overtaken, and a function that answers the proposer once Raft is ready for the next.
 func (r *Replica) applyChange(e *raftpb.Entry) (change raftpb.ConfChangeI, announce func()) {
 	decoded, proposal, err := confchange.Decode(e)
 	if err != nil {
 		r.host.Fail(fmt.Errorf("range %d: undecodable change of members: %w", r.rangeID, err))
-	}
-	if !r.Observes() {
-		r.recordCommit(e.Index)
 	}
 	outcome := errChanged
 	if d := r.machine.Descriptor(); d.Frozen { // its successor's generation must stay the higher

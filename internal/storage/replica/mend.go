@@ -50,7 +50,7 @@ func (r *Replica) rewind(committed, stopAt uint64) {
 	if h.Replica(r.rangeID) != r || r.halt() != nil {
 		return
 	}
-	r.recordCommit(max(committed, r.applied.Index)) // so that it needs no leader to come back here
+	_ = h.writer.RecordCommit(r.rangeID, r.id, max(committed, r.applied.Index))() // so that it needs no leader to come back here; fails only when the host stops
 	r.withdraw()
 	r.buffer.Discard()
 	for id, rec := range h.disk().Records(r.rangeID, r.rangeID+1) {

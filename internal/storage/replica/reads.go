@@ -24,7 +24,8 @@ const leastRetry, mostRetry = 500 * time.Microsecond, 50 * time.Millisecond
 // readBarrier has the entries of a leader's log that its reads depend on.
 type readBarrier struct {
 	termStart  uint64 // the index of this term's first entry
-	structural uint64 // the index of the last structural command
+	structural uint64 // the index of the last structural command or change of members
+	command    uint64 // that of the last structural command
 	waiting    []applyWaiter
 }
 
@@ -32,6 +33,25 @@ type readBarrier struct {
 type applyWaiter struct {
 	index   uint64
 	applied chan struct{}
+}
+
+// proposalKind says how much has to wait for a proposal. Each kind holds up all that the one before it does.
+type proposalKind uint8
+
+const (
+	plainCommand      proposalKind = iota
+	changeOfMembers                // every replica should apply it soon
+	structuralCommand              // reads wait for it too
+)
+
+// note takes the highest kind of a round's proposals, and the round's last index.
+func (c *readBarrier) note(kind proposalKind, index uint64) {
+	if kind >= changeOfMembers {
+		c.structural = index
+	}
+	if kind == structuralCommand {
+		c.command = index
+	}
 }
 
 func (c *readBarrier) grant(applied uint64) {
@@ -50,10 +70,11 @@ type readState struct {
 // publishReadState must run before the messages of a round leave.
 //
 // A read need not wait for all that is committed, since this leader has answered none of what it
-// has not applied. It must wait for earlier terms, for a change of voters, and for a split, whose other half
+// has not applied. It must wait for earlier terms, and for a split, whose other half
 // could otherwise elect a leader and take writes while this range still answered for it.
+// It need not wait for a change of members. The leader has applied all but the last, and every majority before a change meets every one after it.
 func (g *group) publishReadState() {
-	now := readState{g.hard.Term, max(g.readBarrier.termStart, min(g.hard.Commit, g.readBarrier.structural))}
+	now := readState{g.hard.Term, max(g.readBarrier.termStart, min(g.hard.Commit, g.readBarrier.command))}
 	switch last := g.readState.Load(); {
 	case !g.leading || g.survives():
 		if last != nil {

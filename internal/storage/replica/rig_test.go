@@ -47,6 +47,7 @@ type notebook struct {
 	descriptor      base.Descriptor
 	store           statemachine.Store
 	previews, terms atomic.Int32 // calls that it has had
+	listings        atomic.Int32 // likewise, of the rows to read ahead
 }
 
 func openNotebook(_ base.RangeID, state []byte, s statemachine.Store) (statemachine.Machine, error) {
@@ -74,6 +75,11 @@ func (n *notebook) SetMembers(replicas []base.Replica, observers base.Observers)
 
 func (n *notebook) NewTerm() { n.terms.Add(1) }
 
+func (n *notebook) RowsOf([]byte) []string {
+	n.listings.Add(1)
+	return nil
+}
+
 func (n *notebook) Preview([]byte) (statemachine.Outcome, bool) {
 	n.previews.Add(1)
 	return statemachine.Outcome{Reply: &n.descriptor}, true
@@ -92,12 +98,12 @@ func lookedUpFirst(command []byte) []string {
 	return nil
 }
 
-// notebookTrace doubts the rows that a command counts into, or adds to without knowing them.
+// notebookTrace taints the rows that a command counts into, or adds to without knowing them.
 type notebookTrace struct {
 	*notebook
 	follow  base.Key
 	stored  statemachine.Lookup
-	doubted []string
+	tainted []string
 }
 
 func (n *notebook) Trace(follow base.Key, stored statemachine.Lookup) statemachine.Trace {
@@ -106,18 +112,18 @@ func (n *notebook) Trace(follow base.Key, stored statemachine.Lookup) statemachi
 
 func (t *notebookTrace) Range() base.RangeID                           { return t.descriptor.ID }
 func (t *notebookTrace) End(statemachine.Machine, statemachine.Lookup) {}
-func (t *notebookTrace) Doubts(key string) bool                        { return slices.Contains(t.doubted, key) }
+func (t *notebookTrace) IsTainted(key string) bool                     { return slices.Contains(t.tainted, key) }
 
-func (t *notebookTrace) Doubted(in statemachine.Interval) ([]string, bool) {
-	return slices.DeleteFunc(slices.Clone(t.doubted), func(key string) bool { return !in.Contains(key) }), true
+func (t *notebookTrace) TaintedIn(in statemachine.Interval) ([]string, bool) {
+	return slices.DeleteFunc(slices.Clone(t.tainted), func(key string) bool { return !in.Contains(key) }), true
 }
 
 func (t *notebookTrace) Apply(term uint64, command []byte) bool {
 	word, rest, _ := strings.Cut(string(command), " ")
 	if word == "count" {
-		t.doubted = append(t.doubted, statemachine.RowSpace+rest)
+		t.tainted = append(t.tainted, statemachine.RowSpace+rest)
 	} else if _, known := t.stored(statemachine.RowSpace + word); !known {
-		t.doubted = append(t.doubted, statemachine.RowSpace+word)
+		t.tainted = append(t.tainted, statemachine.RowSpace+word)
 	}
 	if child := t.notebook.Apply(term, command).Child; child != nil && child.Descriptor.Span.Contains(t.follow) {
 		t.descriptor = child.Descriptor

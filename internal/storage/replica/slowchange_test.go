@@ -7,11 +7,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/storage/replica/wire"
 )
 
-// No time passes while the log is stalled, since the replica then holds its mutex.
 func TestALeaderAnswersReadsWhileItsLogIsSlowToRecordADemotion(t *testing.T) {
 	withRig(t, 3, 3, func(t *testing.T, r *rig) {
 		leader := r.leader("k", 1)
@@ -42,11 +40,15 @@ func TestALeaderAnswersReadsWhileItsLogIsSlowToRecordADemotion(t *testing.T) {
 			r.inject(2, 1, <-acks)
 		}
 		synctest.Wait()
-		known.Bug(t, "slow-pair-times-out", func() error {
-			if !answersAtOnce() {
-				return known.Broken("a read waits for the leader's log once the demotion has committed")
-			}
-			return nil
-		})
+		if !answersAtOnce() {
+			t.Error("a read waits for the leader's log once the demotion has committed")
+		}
+		if leader.Descriptor().IsJoint() {
+			t.Error("the demotion was applied before the log had recorded its commit")
+		}
+		if !leader.mu.TryLock() {
+			t.Fatal("the replica holds its mutex while it waits for the log")
+		}
+		leader.mu.Unlock()
 	})
 }

@@ -14,8 +14,8 @@ import (
 // everyNode stands for any partner in [group.excludedPartners].
 const everyNode base.NodeID = 0
 
-// doubtedDisk is added to the nodes that an answer excludes as partners, if its sender counts as [quorum.Doubted].
-const doubtedDisk base.NodeID = math.MaxUint32
+// rolledBackDisk is added to the nodes that an answer excludes as partners, if its sender counts as [quorum.MaybeRolledBack].
+const rolledBackDisk base.NodeID = math.MaxUint32
 
 // expulsions is what a host has been told of the replicas that will never count again. It belongs to the stepper.
 type expulsions struct {
@@ -152,8 +152,8 @@ func (r *Replica) expelledPartner() base.ReplicaID {
 // without an expelled partner and forgotten that, and only the meta group would know. The meta group's own members are never expelled.
 func (g *group) excludedPartners() (nodes []base.NodeID) {
 	r := &g.stepper.expulsions
-	if g.host.Doubted != nil && g.host.Doubted(g.rangeID) {
-		nodes = append(nodes, doubtedDisk)
+	if g.host.MaybeRolledBack != nil && g.host.MaybeRolledBack(g.rangeID) {
+		nodes = append(nodes, rolledBackDisk)
 	}
 	if !r.known && g.rangeID != base.MetaRange {
 		return append(nodes, everyNode)
@@ -181,8 +181,8 @@ func (g *group) whileUnconfirmed(p *peer) quorum.State {
 			return quorum.Silent
 		}
 	}
-	if slices.Contains(excludes, doubtedDisk) {
-		return quorum.Doubted
+	if slices.Contains(excludes, rolledBackDisk) {
+		return quorum.MaybeRolledBack
 	}
 	return quorum.Unconfirmed
 }

@@ -16,18 +16,18 @@ type Tracer interface {
 	Trace(follow base.Key, stored Lookup) Trace
 }
 
-// Trace leaves in its Store the records that the commands lead to, but for those that were unknown already, and those that it doubts.
+// Trace leaves in its Store the records that the commands lead to, but for those that were unknown already, and those that it taints.
 type Trace interface {
 	// Range returns the range from whose log the next command comes.
 	Range() base.RangeID
 	// Apply reports false if nothing is known from this command on.
 	Apply(term uint64, command []byte) bool
-	// End settles the doubts that it can, given a replica that has applied the same commands.
+	// End settles the taints that it can, given a replica that has applied the same commands.
 	End(goal Machine, atGoal Lookup)
-	// Doubts reports whether a record may not be what the Store has.
-	Doubts(key string) bool
-	// Doubted returns the keys of such records within one of the goal's intervals, or false if they could be any.
-	Doubted(in Interval) (keys []string, known bool)
+	// IsTainted reports whether a record may not be what the Store has.
+	IsTainted(key string) bool
+	// TaintedIn returns the keys of such records within one of the goal's intervals, or false if they could be any.
+	TaintedIn(in Interval) (keys []string, known bool)
 }
 
 // Auditor is a [Machine] whose state has sums of some of its records.

@@ -167,7 +167,7 @@ func (k archive) read(s *Store, use func(*Store)) (err error) {
 	return old.db.Close()
 }
 
-// ArchivePage is [Buffer.Page] for the archives, without its doubts. Each record is as it last was while a replica had it.
+// ArchivePage is [Buffer.Page] for the archives, without its taints. Each record is as it last was while a replica had it.
 func (s *Store) ArchivePage(in statemachine.Interval, bytes int) (Page, error) {
 	s.archive.Lock()
 	defer s.archive.Unlock()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/quarrytide/tidemark/internal/system/threads"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -44,7 +45,7 @@ func newBlockCache(o *pebble.Options) *pebble.Cache {
 // Pebble also takes from the cache every old memtable that a view keeps. A few Raft snapshots would leave it nothing, and every lookup
 // would then wait to read whole filters again. So those are given back. See journal/bugs/views-empty-the-block-cache.md.
 func (s *Store) fitBlockCache(ctx context.Context, cache *pebble.Cache) {
-	least := int64(runtime.GOMAXPROCS(0)) * leastBytesPerProcessor
+	least := int64(threads.Cores()) * leastBytesPerProcessor
 	for ctx.Err() == nil {
 		m := s.db.Metrics()
 		blocks := max(m.Total().TablesSize/blockShare, least)

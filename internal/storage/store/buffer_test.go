@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -50,6 +51,7 @@ func scanStore(s *Store) []string {
 }
 
 func TestBufferAgreesWithAModel(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		someKey := func() string { return fmt.Sprintf("%c%d", "chi"[random.IntN(3)], random.IntN(15)) }

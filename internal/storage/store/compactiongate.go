@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -10,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/memory"
+	"github.com/quarrytide/tidemark/internal/system/threads"
 )
 
 const (
@@ -45,7 +45,7 @@ type job struct {
 }
 
 // width is how many compactions may write at once when they take no rests.
-func width() int { return max(1, min(runtime.GOMAXPROCS(0)/2, 4)) }
+func width() int { return max(1, min(threads.Cores()/2, 4)) }
 
 // concurrency implements Pebble's CompactionConcurrencyRange. Pebble goes beyond lower only while it is far behind.
 func (l *compactionGate) concurrency() (lower, upper int) {

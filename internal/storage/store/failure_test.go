@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/rigs/disktest"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 	"github.com/quarrytide/tidemark/internal/system/coldread"
 )
@@ -135,6 +136,7 @@ func TestADamagedStoreOpensAndTakesWritesThoughACompactionIsDue(t *testing.T) {
 }
 
 func TestADamagedStoreOutlastsReclaimingABadBlock(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	fs, failures := breakable(errorfs.OpFileReadAt, syscall.EIO)
 	s := doomed{failures: make(chan error)}

@@ -63,11 +63,11 @@ func (f *FrozenFiles) scanUpToHole(in statemachine.Interval, yield func(key, val
 	if space := in.Start[:1]; !strings.Contains(tableSpaces, space) { // see [Import.ReplaceSpace]
 		return ""
 	}
-	if _, first := f.store.readEachFile(statemachine.Only(in.Start), 0); len(first.Doubtful) > 0 { // which spares a flush
+	if _, first := f.store.readEachFile(statemachine.Only(in.Start), 0); len(first.Tainted) > 0 { // which spares a flush
 		return ""
 	}
 	page, _ := f.Page(in, 1<<20)
-	for _, hole := range page.Doubtful {
+	for _, hole := range page.Tainted {
 		page.Next = min(page.Next, hole.Start)
 	}
 	for i, key := range page.Keys {
@@ -111,7 +111,7 @@ func (m *merger) certain() (_ Page, uncertain map[string][]byte) {
 	records, page := m.result()
 	uncertain = map[string][]byte{}
 	maps.DeleteFunc(records, func(key string, value []byte) bool {
-		if !covers(page.Doubtful, key) || !slices.ContainsFunc(m.doubtful, func(bad dated) bool { return bad.Contains(key) && bad.seq >= page.seqs[key] }) {
+		if !covers(page.Tainted, key) || !slices.ContainsFunc(m.tainted, func(bad dated) bool { return bad.Contains(key) && bad.seq >= page.seqs[key] }) {
 			return false
 		}
 		uncertain[key] = value

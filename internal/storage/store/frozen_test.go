@@ -34,7 +34,7 @@ func storeWithHole(t *testing.T) (*Store, statemachine.Interval) {
 	cfg.Damaged = true
 	s = must.Get(Open(cfg))
 	t.Cleanup(func() { must.Do(s.Close()) })
-	return s, statemachine.Union(s.NewBuffer().Page(spaceOf('c'), math.MaxInt).Doubtful)[0]
+	return s, statemachine.Union(s.NewBuffer().Page(spaceOf('c'), math.MaxInt).Tainted)[0]
 }
 
 func TestFrozenFilesShowNoLaterChange(t *testing.T) {
@@ -50,7 +50,7 @@ func TestFrozenFilesShowNoLaterChange(t *testing.T) {
 	b.Commit()
 	page, uncertain := frozen.Page(statemachine.Interval{Start: "c", End: hole.End}, math.MaxInt)
 	must.Equal(t, "the records", fmt.Sprintf("%s %s", page.Values, uncertain), "[old0 over] map[]")
-	must.Equal(t, "the holes", statemachine.Union(page.Doubtful), []statemachine.Interval{hole})
+	must.Equal(t, "the holes", statemachine.Union(page.Tainted), []statemachine.Interval{hole})
 }
 
 func TestAScanPassesABadBlockOnlyOnceThatHidesNothing(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/system/threads"
 )
 
 const (
@@ -107,7 +109,10 @@ type countedFile struct {
 
 func (f *countedFile) ReadAt(p []byte, offset int64) (int, error) {
 	defer f.reads.begin().end()
-	return f.File.ReadAt(p, offset)
+	began := time.Now()
+	n, err := f.File.ReadAt(p, offset)
+	threads.NoteRead(time.Since(began))
+	return n, err
 }
 
 func (f *countedFile) Prefetch(offset, length int64) error {

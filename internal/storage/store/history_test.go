@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 func TestHistoryIsUnflushedUntilItIsInAFile(t *testing.T) {
@@ -24,6 +25,7 @@ func TestHistoryIsUnflushedUntilItIsInAFile(t *testing.T) {
 }
 
 func TestATightStoreGivesBackWhatARoomyOneWouldKeep(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	const tenth = records * recordBytes / 10
 	s := open(t, vfs.NewMem())

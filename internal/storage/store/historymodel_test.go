@@ -19,6 +19,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/disktest"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -273,7 +274,7 @@ func (m *historyModel) checkPages() {
 		for i, key := range page.Keys {
 			found[key] = string(page.Values[i])
 		}
-		must.Equal(m, "doubts", len(page.Doubtful), 0)
+		must.Equal(m, "doubts", len(page.Tainted), 0)
 		in.Start = page.Next
 	}
 	must.Equal(m, "the pages are right", maps.Equal(found, want), true)
@@ -314,6 +315,7 @@ func (m *historyModel) step() {
 }
 
 func TestHistoryAgreesWithAModelThroughCrashesAtEveryWrite(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	seeds := uint64(2)
 	if os.Getenv("TIDEMARK_LONG_TESTS") != "" {
 		seeds = 24

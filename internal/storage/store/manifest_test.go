@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/rigs/disktest"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // image is the files of a closed store, by name.
@@ -104,6 +105,7 @@ func startsWhole(t *testing.T, what string, fs vfs.FS, records []string) bool {
 }
 
 func TestNoDamageToAnyFileLosesARecordOrAFile(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	rng := rand.New(rand.NewPCG(1, 2))
 	flip := func(data []byte, at int) []byte {

@@ -7,16 +7,21 @@ import (
 	"hash/crc32"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // A store may have the only copy of rows that its cluster has lost in a rollback. The marks that show this are in the log, which may be lost first.
 // So a copy of them is put beside the tables before the manifest names any more of those. The file is the marks, and then their checksum.
 
-const marksName = "marks"
+const (
+	marksName               = "marks"
+	marksSince base.Version = 5
+)
 
-// marks returns nil before version 5, which brought the file.
+// marks returns nil before the version that brought the file.
 func (cfg Config) marks() []byte {
-	if cfg.Marks == nil || cfg.Version == nil || cfg.Version() < 5 {
+	if cfg.Marks == nil || cfg.Version == nil || cfg.Version() < marksSince {
 		return nil
 	}
 	return cfg.Marks()

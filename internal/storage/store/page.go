@@ -24,9 +24,9 @@ import (
 type Page struct {
 	Keys   []string
 	Values [][]byte
-	// Doubtful has the intervals in which a bad block may have had other records, later versions, or deletions. They may overlap.
-	Doubtful []statemachine.Interval
-	Next     string // the key at which to go on
+	// Tainted has the intervals in which a bad block may have had other records, later versions, or deletions. They may overlap.
+	Tainted []statemachine.Interval
+	Next    string // the key at which to go on
 	// Deleted has, in order, the keys in those intervals whose latest readable version is a deletion.
 	Deleted []string
 	// Shadowed is not set by [Buffer.Page]; see [Buffer.Shadowed].
@@ -40,7 +40,7 @@ type Page struct {
 
 // Deletions returns a page whose keys are this one's Deleted, for [Buffer.Shadowed].
 func (page Page) Deletions() Page {
-	return Page{Keys: page.Deleted, Doubtful: page.Doubtful, seqs: page.seqs}
+	return Page{Keys: page.Deleted, Tainted: page.Tainted, seqs: page.seqs}
 }
 
 // Page returns about so many bytes of what can be read of an interval, as the buffered writes leave it.
@@ -61,7 +61,7 @@ func (page Page) with(records map[string][]byte) Page {
 	for _, key := range slices.Sorted(maps.Keys(records)) {
 		if records[key] != nil {
 			page.Keys, page.Values = append(page.Keys, key), append(page.Values, records[key])
-		} else if covers(page.Doubtful, key) {
+		} else if covers(page.Tainted, key) {
 			page.Deleted = append(page.Deleted, key)
 		}
 	}
@@ -95,7 +95,7 @@ func (s *Store) mergeFiles(in statemachine.Interval, room int) *merger {
 // For a key that is absent from the end of a block, Pebble reads the next block too, and fails if that is bad. This does not.
 func (s *Store) FindInFiles(key string) (value []byte, certain bool) {
 	records, page := s.mergeFilesLike(merger{in: statemachine.Interval{Start: key, End: key + "\x00"}, oneKey: true}, math.MaxInt).result()
-	return records[key], len(page.Doubtful) == 0
+	return records[key], len(page.Tainted) == 0
 }
 
 // endsBlock reports whether a key would be in a sound block, after all of its records, and the next block is bad.
@@ -138,13 +138,13 @@ func clip(a, b statemachine.Interval) statemachine.Interval {
 
 // merger finds the newest version of each key in some files. Its interval shrinks to what it has read of all of them.
 type merger struct {
-	in                statemachine.Interval
-	versions          map[string][]version
-	deleted, doubtful []dated
-	oneKey            bool          // the interval has room for no other
-	before            pebble.SeqNum // unless it is zero, all from this one on is left out
-	keepsAll          bool          // the versions that it reads, in the next
-	all               []recordsum.Candidate
+	in               statemachine.Interval
+	versions         map[string][]version
+	deleted, tainted []dated
+	oneKey           bool          // the interval has room for no other
+	before           pebble.SeqNum // unless it is zero, all from this one on is left out
+	keepsAll         bool          // the versions that it reads, in the next
+	all              []recordsum.Candidate
 }
 
 func (m *merger) leavesOut(seq pebble.SeqNum) bool { return m.before != 0 && seq >= m.before }
@@ -171,15 +171,15 @@ func (s *Store) addTable(m *merger, t pebble.SSTableInfo, room int) bool {
 	if errors.Is(err, errCompacted) && !slices.Contains(s.TableFiles(), TableFile(t.BackingSSTNum)) {
 		return false
 	}
-	doubt := func(in statemachine.Interval, err error) {
+	taint := func(in statemachine.Interval, err error) {
 		if isRefusal(err) {
 			s.cfg.Fail(err)
 		}
 		s.cfg.suspects.note(s.cfg.FS.PathJoin(s.cfg.Dir, tableName(t)), err)
-		m.doubtful = append(m.doubtful, dated{in, t.LargestSeqNum})
+		m.tainted = append(m.tainted, dated{in, t.LargestSeqNum})
 	}
 	if err != nil {
-		doubt(in, err)
+		taint(in, err)
 		return true
 	}
 	defer reader.Close()
@@ -189,14 +189,14 @@ func (s *Store) addTable(m *merger, t pebble.SSTableInfo, room int) bool {
 		m.deleted = append(m.deleted, dated{clip(deleted, in), seqOf(seq)})
 	})
 	if err != nil {
-		doubt(in, err)
+		taint(in, err)
 	}
 	for in.Start < in.End {
 		if in.Start, room, err = m.addPoints(reader, in, room, seqOf); err == nil || m.oneKey && endsBlock(reader, in.Start) {
 			break
 		}
 		next := nextBlock(reader, in)
-		doubt(statemachine.Interval{Start: in.Start, End: next}, err)
+		taint(statemachine.Interval{Start: in.Start, End: next}, err)
 		in.Start = next
 	}
 	return true
@@ -301,21 +301,21 @@ func (m *merger) result() (map[string][]byte, Page) {
 		case checkRow([]byte(key), v.value) == nil:
 			records[key], page.seqs[key] = v.value, v.seq
 		default: // it has no sequence number, so it counts as shadowed
-			m.doubtful = append(m.doubtful, dated{statemachine.Only(key), v.seq})
+			m.tainted = append(m.tainted, dated{statemachine.Only(key), v.seq})
 			page.Patches[key] = v.values.toLatest()
 			if earlier := v.value[len(brokenMark):]; len(earlier) > 0 {
 				records[key] = earlier
 			}
 		}
 	}
-	for _, bad := range m.doubtful {
+	for _, bad := range m.tainted {
 		var since []statemachine.Interval
 		for _, d := range m.deleted {
 			if d.seq > bad.seq {
 				since = append(since, d.Interval)
 			}
 		}
-		page.Doubtful = append(page.Doubtful, statemachine.Without([]statemachine.Interval{clip(bad.Interval, m.in)}, since)...)
+		page.Tainted = append(page.Tainted, statemachine.Without([]statemachine.Interval{clip(bad.Interval, m.in)}, since)...)
 	}
 	return records, page
 }

@@ -27,16 +27,16 @@ func openStill(fs vfs.FS) *Store {
 	return s
 }
 
-func readPages(b *Buffer, bytes int) (records model, doubtful []statemachine.Interval) {
+func readPages(b *Buffer, bytes int) (records model, tainted []statemachine.Interval) {
 	records = model{}
 	for in := spaceOf('c'); in.Start < in.End; {
 		page := b.Page(in, bytes)
 		for i, key := range page.Keys {
 			records[key] = string(page.Values[i])
 		}
-		in.Start, doubtful = page.Next, append(doubtful, page.Doubtful...)
+		in.Start, tainted = page.Next, append(tainted, page.Tainted...)
 	}
-	return records, doubtful
+	return records, tainted
 }
 
 // churn writes, deletes and replaces random rows, in some files and then in the buffer that it returns.
@@ -78,8 +78,8 @@ func TestPagesHaveEveryRecordOfASoundStore(t *testing.T) {
 			must.Do(s.Close())
 			s = openStill(vfs.NewMem())
 		}
-		got, doubtful := readPages(churn(s, rand.New(rand.NewPCG(seed, 0)), want), 5000)
-		must.Equal(t, "the same records, and doubts", []any{maps.Equal(got, want), len(doubtful)}, []any{true, 0})
+		got, tainted := readPages(churn(s, rand.New(rand.NewPCG(seed, 0)), want), 5000)
+		must.Equal(t, "the same records, and doubts", []any{maps.Equal(got, want), len(tainted)}, []any{true, 0})
 		must.Do(s.Close())
 	}
 }
@@ -97,14 +97,14 @@ func TestPagesOfADamagedStoreAreRightOutsideWhatTheyDoubt(t *testing.T) {
 			must.Get(file.WriteAt([]byte("\xaa\x55"), rng.Int64N(must.Get(file.Stat()).Size()-1)))
 			must.Do(file.Close())
 		}
-		got, doubtful := readPages(b, 1<<20>>rng.IntN(5))
+		got, tainted := readPages(b, 1<<20>>rng.IntN(5))
 		for _, key := range slices.Concat(slices.Collect(maps.Keys(want)), slices.Collect(maps.Keys(got))) {
 			if got[key] == want[key] {
 				continue
 			}
 			wrong++
-			if !covers(doubtful, key) {
-				t.Fatalf("seed %d: %s is %q, and not %q, outside %v", seed, key, got[key], want[key], doubtful)
+			if !covers(tainted, key) {
+				t.Fatalf("seed %d: %s is %q, and not %q, outside %v", seed, key, got[key], want[key], tainted)
 			}
 		}
 		must.Do(s.Close())
@@ -132,9 +132,9 @@ func TestABadBlockCostsOnlyItsOwnRecords(t *testing.T) {
 		must.Get(file.WriteAt([]byte("flip"), int64(bytes.Index(must.Get(readFile(fs, path)), values[i][:32]))))
 	}
 	must.Do(file.Close())
-	got, doubtful := readPages(b, 1<<20)
-	if lost := len(values) - len(got); lost < 3 || lost > 3*8 || len(statemachine.Union(doubtful)) != 3 {
-		t.Fatalf("three blocks of 8 records cost %d, and the doubts are %q", lost, doubtful)
+	got, tainted := readPages(b, 1<<20)
+	if lost := len(values) - len(got); lost < 3 || lost > 3*8 || len(statemachine.Union(tainted)) != 3 {
+		t.Fatalf("three blocks of 8 records cost %d, and the doubts are %q", lost, tainted)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -175,7 +176,7 @@ func TestADamagedStoreTakesABrokenRowForOneInABadBlock(t *testing.T) {
 			_, err := b.TryGet(key)
 			must.Equal(t, "whether a lookup fails with "+name, IsCorrupt(err), true)
 			page := b.Page(allRows, math.MaxInt)
-			must.Equal(t, "the doubts", page.Doubtful, []statemachine.Interval{statemachine.Only(key)})
+			must.Equal(t, "the doubts", page.Tainted, []statemachine.Interval{statemachine.Only(key)})
 			hasEarlier := name != "no base" && name != "a deleted base"
 			must.Equal(t, "whether there is an earlier version, and it is shadowed",
 				[]bool{slices.Contains(page.Keys, key), slices.Contains(b.Shadowed(page), key)}, []bool{hasEarlier, hasEarlier})
@@ -222,6 +223,7 @@ func FuzzMerge(f *testing.F) {
 }
 
 func TestShreddingLeavesNoValueThatAPatchHasReplaced(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	w, key := openRowWriter(t, false), rowKey(0)
 	w.count(key, 1, 1)

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -67,6 +68,7 @@ func awaitTenth(t *testing.T, s *Store, left func(i int) bool) {
 }
 
 func TestDeletedRecordsLeaveAnIdleDisk(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	s := open(t, vfs.NewMem())
 	storeRecords(t, s)
@@ -75,6 +77,7 @@ func TestDeletedRecordsLeaveAnIdleDisk(t *testing.T) {
 }
 
 func TestDeletedRecordsLeaveTheDiskAfterARestart(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs)

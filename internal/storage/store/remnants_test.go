@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/rigs/disktest"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -54,6 +55,7 @@ func TestExcisedValuesLeaveTheDiskAfterARestart(t *testing.T) {
 }
 
 func TestExcisedValuesLeaveAnIdleDiskOnceItHasRoom(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	disk := disktest.NewSmall(vfs.NewMem(), 64<<20, syscall.ENOSPC)
 	s := must.Get(Open(quietConfig(disk)))

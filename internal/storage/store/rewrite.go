@@ -27,8 +27,8 @@ const rewrittenSuffix = ".rewritten"
 var everything = statemachine.Interval{Start: "\x00", End: "\xff"}
 
 // Rewrite prepares a file that has all that can be read of another. It does so only if all
-// the rest has been deleted since, and otherwise returns the intervals that are still in doubt.
-func (s *Store) Rewrite(table TableFile) (doubts []statemachine.Interval, _ error) {
+// the rest has been deleted since, and otherwise returns the intervals that are still tainted.
+func (s *Store) Rewrite(table TableFile) (taints []statemachine.Interval, _ error) {
 	if table >= runFiles {
 		return s.undeletedValues(table)
 	}
@@ -53,10 +53,10 @@ func (s *Store) Rewrite(table TableFile) (doubts []statemachine.Interval, _ erro
 	if err := errors.Join(err, w.Close()); err != nil {
 		return nil, err
 	}
-	doubts = s.undeleted(table, skipped)
-	doubts = statemachine.Union(append(doubts, s.severed(skipped)...))
-	if len(doubts) > 0 {
-		return doubts, nil
+	taints = s.undeleted(table, skipped)
+	taints = statemachine.Union(append(taints, s.severed(skipped)...))
+	if len(taints) > 0 {
+		return taints, nil
 	}
 	if err := s.pad(draft, old.Size()); err != nil {
 		return nil, err
@@ -76,9 +76,9 @@ func (s *Store) undeleted(table TableFile, intervals []statemachine.Interval) (r
 		for _, in := range intervals {
 			for in = clip(in, boundsOf(t)); TableFile(t.BackingSSTNum) == table && in.Start < in.End; {
 				m := s.mergeFiles(in, importFileBytes)
-				m.doubtful = []dated{{in, t.LargestSeqNum}}
+				m.tainted = []dated{{in, t.LargestSeqNum}}
 				_, page := m.result()
-				in.Start, rest = page.Next, append(rest, page.Doubtful...)
+				in.Start, rest = page.Next, append(rest, page.Tainted...)
 			}
 		}
 	}

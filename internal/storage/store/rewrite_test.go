@@ -9,10 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // Small files are mostly index, filter, properties and footer, and large ones mostly data.
 func TestAStoreIsSoundOnceItsBadFileIsRewritten(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	for seed := range uint64(60) {
 		fs, rng, want := vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 2)), model{}

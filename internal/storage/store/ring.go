@@ -11,6 +11,10 @@ const (
 	// 16-bit lengths: of the whole entry, of the key and of the value. An entry without a key is only padding.
 	entryHeaderLen = 6
 	entryAlign     = 8
+	// usedMark is in the first length, which is a multiple of entryAlign. It says that the entry has been read since it took its place.
+	usedMark = 1
+	// mostSpared bounds the entries that are moved to make room for one.
+	mostSpared = 8
 
 	// A slot of the index is 32 bits: some of the key's hash, which are never all zero, and the entry's offset over entryAlign.
 	slotLen      = 4
@@ -23,7 +27,8 @@ const (
 	indexGrowth = 4
 )
 
-// ring is a cache of small values in a fixed piece of memory. New entries overwrite the oldest. A value that
+// ring is a cache of small values in a fixed piece of memory. New entries overwrite the oldest, except that one
+// which has been read stays for another lap, as in the CLOCK algorithm. See journal/second-chance.md. A value that
 // fits where its key's last one was takes no new room, so a table that fits stays whole however often it is written.
 //
 // Every slot in use leads to a whole entry, and no two lead to the same key. It is not safe for concurrent use.
@@ -45,7 +50,8 @@ func newRing(memory []byte, hash func(key []byte) uint64) ring {
 // entry is a ring's memory from the start of an entry on.
 type entry []byte
 
-func (e entry) size() int   { return int(binary.LittleEndian.Uint16(e)) }
+func (e entry) size() int   { return int(binary.LittleEndian.Uint16(e) &^ usedMark) }
+func (e entry) used() bool  { return e[0]&usedMark != 0 }
 func (e entry) key() []byte { return e[entryHeaderLen:][:binary.LittleEndian.Uint16(e[2:])] }
 func (e entry) value() []byte {
 	return e[entryHeaderLen+len(e.key()):][:binary.LittleEndian.Uint16(e[4:])]
@@ -82,6 +88,7 @@ func (r *ring) find(hash uint64, key string) (slot []byte, _ entry) {
 // get returns a key's value, which lasts until the next change, or nil.
 func (r *ring) get(hash uint64, key string) []byte {
 	if _, e := r.find(hash, key); e != nil {
+		e[0] |= usedMark
 		return e.value()
 	}
 	return nil
@@ -103,7 +110,7 @@ func (r *ring) put(hash uint64, key string, valueLen int) []byte {
 	size := entrySize(key, valueLen)
 	slot, e := r.find(hash, key)
 	if e != nil && size <= e.size() {
-		e.setLengths(e.size(), len(key), valueLen)
+		binary.LittleEndian.PutUint16(e[4:], uint16(valueLen))
 		return e.value()
 	}
 	clear(slot)
@@ -157,29 +164,49 @@ func (r *ring) vacancy(slots []byte) (best []byte) {
 	return best
 }
 
-// allocate evicts the entries that are in the way of a new one, and returns its offset.
+// allocate evicts or moves the entries that are in the way of a new one, and returns its offset.
 func (r *ring) allocate(size int) (offset int) {
-	if r.head+size > len(r.entries) {
-		r.evictUpTo(len(r.entries))
-		if r.head < len(r.entries) {
-			entry(r.entries[r.head:]).setLengths(len(r.entries)-r.head, 0, 0)
+	for spared := 0; r.tail-r.head < size; {
+		if r.tail == len(r.entries) {
+			r.beginLap()
+			continue
 		}
-		r.head, r.tail, r.lapped = 0, 0, true
+		e := entry(r.entries[r.tail:])
+		slot, length := r.slotOf(r.tail), e.size()
+		if slot != nil && e.used() && spared < mostSpared {
+			r.moveToHead(slot, e[:length])
+			spared++
+		} else {
+			clear(slot)
+		}
+		r.tail += length
 	}
 	offset, r.head = r.head, r.head+size
-	r.evictUpTo(r.head)
 	return offset
 }
 
-func (r *ring) evictUpTo(end int) {
-	for r.tail < end {
-		e := entry(r.entries[r.tail:])
-		slots, tag := r.bucket(r.hash(e.key()))
-		for its := tag | uint32(r.tail/entryAlign); len(slots) > 0; slots = slots[slotLen:] {
-			if binary.LittleEndian.Uint32(slots) == its {
-				clear(slots[:slotLen])
-			}
-		}
-		r.tail += e.size()
+func (r *ring) beginLap() {
+	if r.head < len(r.entries) {
+		entry(r.entries[r.head:]).setLengths(len(r.entries)-r.head, 0, 0)
 	}
+	r.head, r.tail, r.lapped = 0, 0, true
+}
+
+// moveToHead makes the oldest entry the newest. The two places may overlap.
+func (r *ring) moveToHead(slot []byte, oldest entry) {
+	oldest[0] &^= usedMark
+	tag := binary.LittleEndian.Uint32(slot) >> offsetBits << offsetBits
+	binary.LittleEndian.PutUint32(slot, tag|uint32(r.head/entryAlign))
+	r.head += copy(r.entries[r.head:], oldest)
+}
+
+// slotOf returns the slot that leads to the entry at an offset, or nil if that has been replaced or deleted.
+func (r *ring) slotOf(offset int) []byte {
+	slots, tag := r.bucket(r.hash(entry(r.entries[offset:]).key()))
+	for its := tag | uint32(offset/entryAlign); len(slots) > 0; slots = slots[slotLen:] {
+		if binary.LittleEndian.Uint32(slots) == its {
+			return slots[:slotLen]
+		}
+	}
+	return nil
 }

@@ -59,3 +59,31 @@ func TestRowsThatFitStayHoweverOftenOthersAreWritten(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsThatAreReadOutlastThoseThatAreNot(t *testing.T) {
+	const hot, coldPerRound = 100, 100 // the ring has room for 480
+	random, r := rand.New(rand.NewPCG(2, 0)), newRing(make([]byte, 512<<10), xxhash.Sum64)
+	put := func(key string) { copy(r.put(xxhash.Sum64String(key), key, 1000+random.IntN(20)), key) }
+	has := func(key string) bool { return bytes.HasPrefix(r.get(xxhash.Sum64String(key), key), []byte(key)) }
+	for i := range hot {
+		put(fmt.Sprint("hot", i))
+		put(fmt.Sprint("once", i))
+		has(fmt.Sprint("once", i))
+		put(fmt.Sprint("never", i))
+	}
+	for round := range 50 {
+		for i := range hot {
+			if !has(fmt.Sprint("hot", i)) {
+				t.Fatalf("row %d is gone in round %d", i, round)
+			}
+		}
+		for i := range coldPerRound {
+			put(fmt.Sprint("cold", round, "/", i))
+		}
+	}
+	for i := range hot {
+		if has(fmt.Sprint("once", i)) || has(fmt.Sprint("never", i)) {
+			t.Fatalf("row %d is still there, though nobody reads it", i)
+		}
+	}
+}

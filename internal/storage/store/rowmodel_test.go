@@ -18,6 +18,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/disktest"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
@@ -241,9 +242,9 @@ func scanned(scan func(start, end string, yield func(key, value []byte) bool) er
 
 // throughBuffer returns the rows as each reader sees them that goes by a buffer.
 func (w *rowWriter) throughBuffer(b *Buffer) map[string]model {
-	pages, doubts := readPages(b, 3000)
-	if len(doubts) > 0 {
-		pages = model{"in doubt": fmt.Sprint(doubts)}
+	pages, taints := readPages(b, 3000)
+	if len(taints) > 0 {
+		pages = model{"in doubt": fmt.Sprint(taints)}
 	}
 	return map[string]model{
 		"Get":                  lookUpEach(w.allKeys(), b.Get),
@@ -441,7 +442,7 @@ func (w *rowWriter) mustOwnUp(t *testing.T, name string, page Page, from string)
 			t.Fatalf("%s has a record that %s never had: %.40q", name, key, record)
 		case has && !slices.Contains(page.Shadowed, key):
 			t.Fatalf("%s has an outdated record of %s, and does not say so", name, key)
-		case !covers(page.Doubtful, key):
+		case !covers(page.Tainted, key):
 			t.Fatalf("%s is wrong about %s, which it does not doubt", name, key)
 		case has:
 			outdated++
@@ -451,6 +452,7 @@ func (w *rowWriter) mustOwnUp(t *testing.T, name string, page Page, from string)
 }
 
 func TestNoReaderTakesAWrongRowFromAmongBadBlocks(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	failed, outdated := 0, 0
 	for seed := range uint64(18) {
@@ -474,7 +476,7 @@ func TestNoReaderTakesAWrongRowFromAmongBadBlocks(t *testing.T) {
 		}
 		must.Do(s.MakeArchive())
 		archived := must.Get(s.ArchivePage(allRows, math.MaxInt))
-		archived.Doubtful = certain.Doubtful
+		archived.Tainted = certain.Tainted
 		w.mustOwnUp(t, name("the archive"), archived, allRows.Start)
 
 		for n, key := range w.allKeys() {
@@ -519,6 +521,7 @@ func (w *rowWriter) cover(intervals []statemachine.Interval) {
 }
 
 func TestEveryRowIsRightOnceItsBadBlocksAreDropped(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	for seed := range uint64(18) {
 		w, bad := damagedRows(t, seed)

@@ -180,7 +180,7 @@ func lengthOf(key, stored []byte) int {
 	return len(stored)
 }
 
-// followPointers gives a merger the values of the pointers that it has found. A key whose value cannot be read is in doubt.
+// followPointers gives a merger the values of the pointers that it has found. A key whose value cannot be read is tainted.
 func (s *Store) followPointers(m *merger, reader *runs.Reader) {
 	read := func(key string, stored []byte) (value []byte, readable bool) {
 		pointer, ok := runs.ParsePointer([]byte(key), stored)
@@ -203,7 +203,7 @@ func (s *Store) followPointers(m *merger, reader *runs.Reader) {
 			m.versions[key] = []version{v}
 		} else {
 			delete(m.versions, key)
-			m.doubtful = append(m.doubtful, dated{statemachine.Only(key), v.seq})
+			m.tainted = append(m.tainted, dated{statemachine.Only(key), v.seq})
 		}
 	}
 	kept := m.all[:0]

@@ -13,11 +13,11 @@ import (
 // Shadowed returns, in order, those of a [Buffer.Page]'s rows that a bad block may have replaced or deleted. A block's bounds can span
 // a whole range, so it asks the filter of the block's file, which passes about one key in a hundred that the file never had.
 func (b *Buffer) Shadowed(page Page) []string {
-	if len(page.Doubtful) == 0 {
+	if len(page.Tainted) == 0 {
 		return nil
 	}
 	written := map[string]bool{}
-	for _, w := range b.sorted(func(key string) bool { return covers(page.Doubtful, key) }) {
+	for _, w := range b.sorted(func(key string) bool { return covers(page.Tainted, key) }) {
 		written[w.key] = true
 	}
 	return b.store.shadowed(slices.DeleteFunc(slices.Clone(page.Keys), func(key string) bool { return written[key] }), page)
@@ -26,7 +26,7 @@ func (b *Buffer) Shadowed(page Page) []string {
 // shadowed returns the keys for which some file has, or may have, a later version than a page. That may be in a sound block,
 // since a page passes over the rest of a file whose index it cannot read. It reuses keys, which are in order.
 func (s *Store) shadowed(keys []string, page Page) []string {
-	keys = slices.DeleteFunc(keys, func(key string) bool { return key[:1] != statemachine.RowSpace || !covers(page.Doubtful, key) })
+	keys = slices.DeleteFunc(keys, func(key string) bool { return key[:1] != statemachine.RowSpace || !covers(page.Tainted, key) })
 	levels, err := s.db.SSTables()
 	s.check(err)
 	latest := map[string]pebble.SeqNum{}

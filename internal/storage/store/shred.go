@@ -7,8 +7,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
+
+// shredMarksSince is the version from which a shred has a mark.
+const shredMarksSince base.Version = 5
 
 // shred is an interval whose records have been overwritten, and whose former values must leave the disk.
 // No file shows that, so a mark is written with the last of those writes, and deleted after the compaction.
@@ -18,7 +22,7 @@ type shred struct {
 }
 
 func (s *Store) newShred(in statemachine.Interval) shred {
-	if s.cfg.Version == nil || s.cfg.Version() < 5 {
+	if s.cfg.Version == nil || s.cfg.Version() < shredMarksSince {
 		return shred{Interval: in}
 	}
 	return shred{in, statemachine.ShredSpace + rand.Text()}

@@ -8,10 +8,12 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
 func TestShreddedValuesLeaveAnIdleDisk(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	s := open(t, vfs.NewMem())
 	storeRecords(t, s)
@@ -32,6 +34,7 @@ func TestShreddedValuesLeaveAnIdleDisk(t *testing.T) {
 }
 
 func TestShreddedValuesLeaveTheDiskAfterARestart(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	cfg := quietConfig(vfs.NewMem())
 	cfg.Version = func() base.Version { return 5 }
@@ -57,6 +60,7 @@ func TestShreddedValuesLeaveTheDiskAfterARestart(t *testing.T) {
 }
 
 func TestASmallDeletionLeavesTheDiskWhereDeletionsAreShredded(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	for _, when := range []string{"before the deletion", "after a restart"} {
 		t.Run(when, func(t *testing.T) {

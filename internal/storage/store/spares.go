@@ -9,8 +9,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
+
+// sparesSince is the version from which a store keeps spares.
+const sparesSince base.Version = 5
 
 // A replica's state has its locks and its prepared writes, which nothing else can supply, and the states of many replicas share a block.
 // So from version 5, each record of a state has a spare, which is of another kind and therefore in another file. Every batch and every
@@ -73,7 +77,7 @@ func (s *Store) commitWithSpares(batch *pebble.Batch, deleted []statemachine.Int
 
 // KeepSpares begins to keep spares, if the version allows that. It fails if the disk is full.
 func (s *Store) KeepSpares() error {
-	if s.cfg.Version == nil || s.cfg.Version() < 5 || s.hasSpares() {
+	if s.cfg.Version == nil || s.cfg.Version() < sparesSince || s.hasSpares() {
 		return nil
 	}
 	return s.copyStates()

@@ -26,7 +26,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +33,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/system/combiner"
 	"github.com/quarrytide/tidemark/internal/system/memory"
+	"github.com/quarrytide/tidemark/internal/system/threads"
 )
 
 // Method selects the handler of a message or a call. Zero is the transport's own.
@@ -182,7 +182,7 @@ func New(cfg Config) (*Transport, error) {
 		latest:      cmp.Or(cfg.Latest, base.LatestVersion),
 		raising:     cfg.Raising,
 		started:     time.Now(),
-		writeBudget: float64(max(leastWrites, writesPerCore*runtime.GOMAXPROCS(0))),
+		writeBudget: float64(max(leastWrites, writesPerCore*threads.Cores())),
 		peers:       make(map[target]*peer),
 		tunnels:     make(map[string]*tunnel),
 		links:       make(map[*link]struct{}),

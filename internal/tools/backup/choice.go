@@ -72,7 +72,7 @@ func (r *restoring) openJournal(ctx context.Context) error {
 	}
 	r.backup.Drops = r.settings.Drops
 	if r.NoKeys {
-		r.settings.Keys, r.settings.SigningKey = nil, nil
+		r.settings.Keys, r.settings.SigningKey, r.settings.Withheld = nil, nil, nil
 	}
 	return nil
 }
@@ -97,7 +97,7 @@ func (r *restoring) narrow() error {
 	return nil
 }
 
-func (r *restoring) unsealFirstKey(_ context.Context, p *Part) (err error) {
+func (r *restoring) unsealFirstKey(_ context.Context, p *TablePart) (err error) {
 	if p.SealedKey != nil {
 		p.FirstKey, err = r.Identities.unseal(p.SealedKey)
 	}

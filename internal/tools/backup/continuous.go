@@ -19,6 +19,8 @@ import (
 )
 
 const (
+	// continuousSince is the first cluster version that keeps a record of continuous backups.
+	continuousSince = 6
 	// DefaultKeep is for how long a continuous backup keeps its instants.
 	DefaultKeep = 35 * 24 * time.Hour
 	// leastLease lets a backup that was stopped for a night go on by changes, and a copy of terabytes finish.
@@ -186,6 +188,18 @@ func (w *writer) checkLocation(ctx context.Context) error {
 	return err
 }
 
+// checkLocationPatiently outlasts a bucket's outage, which would otherwise cost all that the round has stored.
+func (w *writer) checkLocationPatiently(ctx context.Context) error {
+	for pause := firstPause; ; pause = min(2*pause, longestPause, w.Every) {
+		err := w.checkLocation(ctx)
+		if !errors.Is(err, bucket.ErrUnavailable) || ctx.Err() != nil {
+			return err
+		}
+		w.Notify(fmt.Sprintf("could not check the location, and will try again: %v", err))
+		_ = wait.For(ctx, pause) // the next call sees that ctx has ended
+	}
+}
+
 func (w *writer) checkUnchanged(ctx context.Context, name, sum string) error {
 	text, err := readAll(ctx, w.store, name)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -248,7 +262,7 @@ func (w *writer) settleOrigin(ctx context.Context) error {
 	status, err := w.Client.Status(ctx)
 	if err != nil {
 		return err
-	} else if status.ClusterVersion < 6 {
+	} else if status.ClusterVersion < continuousSince {
 		return errors.New("a continuous backup needs cluster version 6: finish the upgrade")
 	}
 	cluster, err := w.findRound(ctx)

@@ -17,7 +17,7 @@ var errNoRows = errors.New("the part has no rows")
 
 // receipt is of a part that is durable. It has what a manifest needs, and what shows that the parts make the whole export.
 type receipt struct {
-	Part
+	TablePart
 	End       client.Position `json:"end"` // with the checksum of this part alone
 	ExportEnd client.Position `json:"export_end"`
 }
@@ -33,7 +33,7 @@ type download struct {
 
 // part stores one, in a file whose name begins with stem.
 func (d download) part(ctx context.Context, stem string, number int) (receipt, error) {
-	r := receipt{Part: Part{Number: number}}
+	r := receipt{TablePart: TablePart{Number: number}}
 	if d.table.Rows == 0 {
 		return r, nil
 	}
@@ -92,14 +92,14 @@ func firstKey(def client.Table, rows []byte) (json.RawMessage, error) {
 }
 
 // join returns a table's parts, if they make its export.
-func (l layout) join(receipts []receipt) (parts []Part, _ error) {
+func (l layout) join(receipts []receipt) (parts []TablePart, _ error) {
 	var at, want client.Position
 	var rows int64
 	gapless := true
 	for _, r := range receipts {
 		at = client.Position{Offset: at.Offset + r.Bytes, Checksum: at.Checksum + r.End.Checksum}
 		gapless = gapless && (r.Rows == 0 || r.End.Offset == at.Offset)
-		parts, rows, want = append(parts, r.Part), rows+r.Rows, r.ExportEnd
+		parts, rows, want = append(parts, r.TablePart), rows+r.Rows, r.ExportEnd
 	}
 	if !gapless || at != want || rows != l.Rows {
 		return nil, fmt.Errorf("the parts of table %q do not make its export: they have %d rows in %d bytes, and it has %d in %d", l.Definition.Name, rows, at.Offset, l.Rows, want.Offset)

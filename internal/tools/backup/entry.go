@@ -76,8 +76,8 @@ type link struct {
 	Changed   int64 `json:"changed_bytes,omitempty"` // since Base
 
 	// Copy is only in the first entry that has this Base.
-	Copy    *Table `json:"copy,omitempty"`
-	Changes []Part `json:"changes,omitempty"` // since the instant before
+	Copy    *Table      `json:"copy,omitempty"`
+	Changes []TablePart `json:"changes,omitempty"` // since the instant before
 }
 
 // totals are of a table's NDJSON.
@@ -150,10 +150,10 @@ func (l *link) beginWith(whole Table, at mark) {
 }
 
 // follow makes a link the next after another.
-func (l *link) follow(before *link, changes []Part) {
+func (l *link) follow(before *link, changes []TablePart) {
 	_, bytes, _ := sumOf(changes)
 	l.Base, l.BaseBytes, l.Changed = before.Base, before.BaseBytes, before.Changed+bytes
-	l.Changes = slices.DeleteFunc(changes, func(p Part) bool { return p.Rows == 0 })
+	l.Changes = slices.DeleteFunc(changes, func(p TablePart) bool { return p.Rows == 0 })
 }
 
 // adopt shortens a table's chain by a copy of an earlier entry's instant, unless the chain has begun again since then.
@@ -184,7 +184,7 @@ func (e *entry) dueForCopies(keep time.Duration) (names []string) {
 // tableAt returns a table's copy and changes, given some consecutive entries that end with the one to restore. It reports whether they have the copy.
 func tableAt(entries []entry, name string) (t Table, found bool) {
 	last := entries[len(entries)-1].link(name)
-	var changes [][]Part
+	var changes [][]TablePart
 	for i := range entries {
 		l := entries[i].link(name)
 		if l == nil || entries[i].Number < last.Base.Entry {

@@ -277,7 +277,7 @@ func (j journal) verifySome(ctx context.Context, ids Identities, before *entry, 
 	if err != nil {
 		return nil, err
 	}
-	var files []Part
+	var files []TablePart
 	for i, a := range batch {
 		if a.err == nil && before != nil {
 			a.err = j.checkOrder(before, &a.entry)
@@ -286,7 +286,7 @@ func (j journal) verifySome(ctx context.Context, ids Identities, before *entry, 
 			return nil, a.err
 		}
 		if a.Settings.Entry == a.Number {
-			files = append(files, Part{Rows: 1, File: a.Settings.File})
+			files = append(files, TablePart{Rows: 1, File: a.Settings.File})
 		}
 		for _, l := range a.Tables {
 			files = append(files, l.Changes...)
@@ -296,5 +296,5 @@ func (j journal) verifySome(ctx context.Context, ids Identities, before *entry, 
 		}
 		before = &batch[i].entry
 	}
-	return batch, each(ctx, files, func(ctx context.Context, p *Part) error { return p.check(ctx, j.store, ids) })
+	return batch, each(ctx, files, func(ctx context.Context, p *TablePart) error { return p.check(ctx, j.store, ids) })
 }

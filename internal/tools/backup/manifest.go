@@ -42,17 +42,17 @@ type Manifest struct {
 // Table lists a table's parts in key order. It has at least one.
 type Table struct {
 	Definition client.Table `json:"definition"`
-	Parts      []Part       `json:"parts"`
+	Parts      []TablePart  `json:"parts"`
 	// Source is the position of a followed table. It comes back as an ordinary one.
 	Source *client.SourcePosition `json:"source,omitempty"`
 
 	// A restore from a continuous backup applies changes to those parts, a round at a time, and must then have the totals.
-	changes [][]Part
+	changes [][]TablePart
 	totals  *totals
 }
 
-// Part is some consecutive rows of a table, in a file of compressed NDJSON. A part without rows has no file.
-type Part struct {
+// TablePart is some consecutive rows of a table, in a file of compressed NDJSON. A part without rows has no file.
+type TablePart struct {
 	Number int   `json:"number"` // within the whole backup
 	Rows   int64 `json:"rows"`
 	Bytes  int64 `json:"bytes"` // of NDJSON
@@ -62,14 +62,14 @@ type Part struct {
 	SealedKey []byte          `json:"sealed_first_key,omitempty"`
 }
 
-func (p Part) checkSize(ctx context.Context, s store) error {
+func (p TablePart) checkSize(ctx context.Context, s store) error {
 	if p.Rows == 0 {
 		return nil
 	}
 	return p.File.checkSize(ctx, s)
 }
 
-func (p Part) check(ctx context.Context, s store, ids Identities) error {
+func (p TablePart) check(ctx context.Context, s store, ids Identities) error {
 	if p.Rows == 0 {
 		return nil
 	}
@@ -77,7 +77,7 @@ func (p Part) check(ctx context.Context, s store, ids Identities) error {
 }
 
 // findFile gives a part of format 1 the name of its file.
-func (p *Part) findFile(instant client.Timestamp, table string) {
+func (p *TablePart) findFile(instant client.Timestamp, table string) {
 	if p.Name == "" && p.Rows > 0 {
 		p.Name = partName(instant, table, p.Number) + partSuffix
 	}
@@ -166,7 +166,7 @@ func (m Manifest) summary(finished bool) Summary {
 	return s
 }
 
-func sumOf(parts []Part) (rows, bytes, fileBytes int64) {
+func sumOf(parts []TablePart) (rows, bytes, fileBytes int64) {
 	for _, p := range parts {
 		rows, bytes, fileBytes = rows+p.Rows, bytes+p.Bytes, fileBytes+p.FileBytes
 	}

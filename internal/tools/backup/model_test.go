@@ -85,8 +85,8 @@ func (w world) create(e entry, f flaw) bool {
 }
 
 // modelPart leads from one instant to another. A whole copy leads from zero.
-func modelPart(folder string, from, to client.Timestamp) []Part {
-	return []Part{{Number: int(from), Rows: int64(to), File: File{Name: fmt.Sprint(folder, from, "-", to)}}}
+func modelPart(folder string, from, to client.Timestamp) []TablePart {
+	return []TablePart{{Number: int(from), Rows: int64(to), File: File{Name: fmt.Sprint(folder, from, "-", to)}}}
 }
 
 func modelCopy(folder string, of client.Timestamp) Table {

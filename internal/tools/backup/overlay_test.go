@@ -19,7 +19,7 @@ import (
 var notes = client.Table{Name: "notes", PrimaryKey: []string{"id"}, Columns: []client.Column{{Name: "id", Type: "int64"}, {Name: "note", Type: "string"}}}
 
 // storeParts stores some lines in key order, cut at random.
-func storeParts(t *testing.T, s store, rng *rand.Rand, lines map[int]string) (parts []Part) {
+func storeParts(t *testing.T, s store, rng *rand.Rand, lines map[int]string) (parts []TablePart) {
 	encoder := must.Get(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1)))
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(lines)), 100+rng.IntN(300)) {
 		var text []byte
@@ -27,7 +27,7 @@ func storeParts(t *testing.T, s store, rng *rand.Rand, lines map[int]string) (pa
 			text = append(text, lines[id]...)
 		}
 		file := must.Get(writeFileOf(t.Context(), s, "data/"+newTag(), encoder.EncodeAll(text, nil)))
-		parts = append(parts, Part{Rows: int64(len(ids)), Bytes: int64(len(text)), File: file, FirstKey: fmt.Appendf(nil, `{"id":%d}`, ids[0])})
+		parts = append(parts, TablePart{Rows: int64(len(ids)), Bytes: int64(len(text)), File: file, FirstKey: fmt.Appendf(nil, `{"id":%d}`, ids[0])})
 	}
 	return parts
 }
@@ -42,7 +42,7 @@ func TestSpansTileATableAndHaveItsLatestRows(t *testing.T) {
 			id := rng.IntN(1000)
 			rows[id] = fmt.Sprintf(`{"id":%d,"note":"first"}`+"\n", id)
 		}
-		backedUp := Table{Definition: notes, Parts: append(storeParts(t, s, rng, rows), Part{})}
+		backedUp := Table{Definition: notes, Parts: append(storeParts(t, s, rng, rows), TablePart{})}
 		for round := range rng.IntN(6) {
 			changes, from, width := map[int]string{}, rng.IntN(1500)-250, 1+rng.IntN(1000)
 			for range rng.IntN(600) {

@@ -157,7 +157,7 @@ func (t *taking) fetchPart(ctx context.Context, table layout, export client.Expo
 }
 
 // collect returns a table's parts, from whichever machines, if they make its export.
-func (t *taking) collect(ctx context.Context, table layout) ([]Part, error) {
+func (t *taking) collect(ctx context.Context, table layout) ([]TablePart, error) {
 	receipts := make([]receipt, table.parts)
 	err := each(ctx, table.numbers(client.Shard{}), func(ctx context.Context, number *int) error {
 		r, err := t.readReceipt(ctx, table, *number)

@@ -54,7 +54,7 @@ func newPlan(backup client.Backup, to Recipients) (p plan, err error) {
 	if err == nil {
 		p.SealedKeys, err = to.seal(text)
 	}
-	p.Settings.Keys, p.Settings.SigningKey = nil, nil
+	p.Settings.Keys, p.Settings.SigningKey, p.Settings.Withheld = nil, nil, nil
 	for i := range p.Tables {
 		p.Tables[i].Checksum = ""
 	}
@@ -66,7 +66,7 @@ func (p plan) keysFile() (text []byte, sum string, _ error) {
 	if p.SealedKeys != nil {
 		return p.SealedKeys, "", nil
 	}
-	return wrap(plainFormat, client.Settings{Keys: p.Settings.Keys, SigningKey: p.Settings.SigningKey})
+	return wrap(plainFormat, client.Settings{Keys: p.Settings.Keys, SigningKey: p.Settings.SigningKey, Withheld: p.Settings.Withheld})
 }
 
 // readPlan returns an empty plan if there is none.

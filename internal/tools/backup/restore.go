@@ -13,6 +13,9 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
+// dropsSince is the first cluster version that takes a backup's dropped columns, and a restore's shard.
+const dropsSince = 5
+
 // Choice says what to restore.
 type Choice struct {
 	Tables []string // nil for all
@@ -181,7 +184,7 @@ func (r *restoring) begin(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if status.ClusterVersion >= 5 { // a node of an earlier release refuses what it does not know
+	if status.ClusterVersion >= dropsSince { // a node of an earlier release refuses what it does not know
 		req.Drops, req.Shard, r.settings.Drops = r.backup.Drops, r.share(), r.backup.Drops
 		if r.backup.Drops == nil {
 			r.Notify("the backup is of an earlier release's command or cluster, and does not say which columns were dropped before it")
@@ -206,6 +209,8 @@ func (r *restoring) begin(ctx context.Context) (err error) {
 	case r.partial || isPartial(r.backup.Snapshot):
 		r.Notify("grants and schedules come back without the tables that are left out, and a later restore will not add them")
 	}
+	noteWithheld(r.Notify, r.settings)
+	r.settings.Withheld = nil
 	if r.backup.Drops == nil {
 		r.endNamesWithoutTables()
 	}

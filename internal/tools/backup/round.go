@@ -42,7 +42,7 @@ func (w *writer) takeRound(ctx context.Context) error {
 		err = w.EncryptTo.sealChecksums(&e)
 	}
 	if err == nil { // again, since whole copies may have taken hours
-		err = w.checkLocation(ctx)
+		err = w.checkLocationPatiently(ctx)
 	}
 	if err != nil {
 		_ = w.Remove(ctx, folder) // otherwise pruning does
@@ -87,6 +87,9 @@ func (w *writer) storeInstant(ctx context.Context, e *entry, instant client.Back
 	settings, _, err := wrap(continuousFormat, instant.Settings)
 	if err != nil {
 		return nil, err
+	}
+	if !bytes.Equal(settings, w.settings) {
+		noteWithheld(w.Notify, instant.Settings)
 	}
 	e.Settings, e.Tables = w.last.Settings, make([]link, len(instant.Tables))
 	group, ctx := errgroup.WithContext(ctx)
@@ -148,7 +151,7 @@ func (e unknownChanges) Error() string { return e.why }
 // timestamp is earlier than the instant if the table is of a source that was amid a transaction then.
 func (s saving) timestamp() client.Timestamp { return cmp.Or(s.table.SnapshotTS, s.instant.SnapshotTS) }
 
-func (s saving) changes(ctx context.Context, since string, sinceTS client.Timestamp) ([]Part, error) {
+func (s saving) changes(ctx context.Context, since string, sinceTS client.Timestamp) ([]TablePart, error) {
 	export, err := s.start(ctx, since)
 	switch client.CodeOf(err) {
 	case client.SnapshotNotFound, client.SnapshotExpired:
@@ -167,7 +170,7 @@ func (s saving) changes(ctx context.Context, since string, sinceTS client.Timest
 }
 
 func (s saving) whole(ctx context.Context) (Table, error) {
-	t := Table{Definition: s.table.Definition, Parts: []Part{{}}}
+	t := Table{Definition: s.table.Definition, Parts: []TablePart{{}}}
 	if s.table.Rows == 0 {
 		return t, nil
 	}
@@ -184,7 +187,7 @@ func (s saving) start(ctx context.Context, since string) (client.Export, error) 
 	return s.Client.StartExport(ctx, client.NewIdempotencyKey(), client.ExportRequest{Table: s.table.Definition.Name, Snapshot: s.instant.Snapshot, Since: since, LeaseSeconds: s.LeaseSeconds})
 }
 
-func (s saving) fetch(ctx context.Context, export client.Export) ([]Part, error) {
+func (s saving) fetch(ctx context.Context, export client.Export) ([]TablePart, error) {
 	export, err := s.Client.AwaitExport(ctx, export, nil)
 	if err != nil {
 		return nil, fmt.Errorf("table %q: %w", s.table.Definition.Name, err)

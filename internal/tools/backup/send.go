@@ -23,9 +23,9 @@ var errOtherTotals = errors.New("its copy and its changes do not make the rows t
 
 // span is some keys of a table, which become one part of its load.
 type span struct {
-	part     Part // has all of its rows before the changes, and perhaps others
-	table    int  // among those that are restored
-	number   int  // by which shards share the work
+	part     TablePart // has all of its rows before the changes, and perhaps others
+	table    int       // among those that are restored
+	number   int       // by which shards share the work
 	from, to json.RawMessage
 	bytes    int64    // an estimate, for showing progress
 	changes  *overlay // nil if it is just the part
@@ -34,8 +34,8 @@ type span struct {
 }
 
 // partsToSend returns those that have rows, or one for a table that has none.
-func (t Table) partsToSend() []Part {
-	parts := slices.DeleteFunc(slices.Clone(t.Parts), func(p Part) bool { return p.Rows == 0 })
+func (t Table) partsToSend() []TablePart {
+	parts := slices.DeleteFunc(slices.Clone(t.Parts), func(p TablePart) bool { return p.Rows == 0 })
 	if len(parts) == 0 {
 		return t.Parts[:1]
 	}
@@ -174,7 +174,7 @@ func (r *restoring) write(ctx context.Context, w io.Writer, s *span, dropped []s
 }
 
 // unpack hands a part's text to use, as [File.read] does.
-func (p Part) unpack(ctx context.Context, s store, ids Identities, use func(io.Reader) error) error {
+func (p TablePart) unpack(ctx context.Context, s store, ids Identities, use func(io.Reader) error) error {
 	if p.Rows == 0 {
 		return use(io.MultiReader())
 	}

@@ -96,7 +96,7 @@ func (s *spill) read(b block) ([]byte, error) {
 // gather fetches and checks the changes of some tables, and returns an overlay for each.
 func (s *spill) gather(ctx context.Context, from store, ids Identities, tables []Table) ([]overlay, error) {
 	type fetch struct {
-		Part
+		TablePart
 		table, round int
 		blocks       []block
 	}
@@ -111,7 +111,7 @@ func (s *spill) gather(ctx context.Context, from store, ids Identities, tables [
 		overlays[i] = overlay{spill: s, table: compiled, rounds: make([][]block, len(t.changes))}
 		for round, parts := range t.changes {
 			for _, p := range parts {
-				fetches, total = append(fetches, fetch{Part: p, table: i, round: round}), total+p.Bytes
+				fetches, total = append(fetches, fetch{TablePart: p, table: i, round: round}), total+p.Bytes
 			}
 		}
 	}

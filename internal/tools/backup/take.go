@@ -91,7 +91,7 @@ func (t *taking) take(ctx context.Context) (Summary, error) {
 // late says that it was finished before the run began, which is to be expected only of a shard that has no part.
 func (t *taking) isOwn(ctx context.Context, finished Manifest, late bool) bool {
 	hasPart := slices.ContainsFunc(finished.Tables, func(table Table) bool {
-		return slices.ContainsFunc(table.Parts, func(p Part) bool { return t.Shard.Has(p.Number) })
+		return slices.ContainsFunc(table.Parts, func(p TablePart) bool { return t.Shard.Has(p.Number) })
 	})
 	if finished.Continuous != nil || !slices.Equal(finished.Recipients, t.EncryptTo) || t.given != "" && t.given != nameOf(finished.Snapshot) {
 		return false

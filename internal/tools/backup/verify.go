@@ -29,11 +29,11 @@ func Verify(ctx context.Context, location string, ids Identities) (Summary, erro
 	if _, err := m.readKeys(ctx, s, ids); err != nil {
 		return Summary{}, err
 	}
-	var parts []Part
+	var parts []TablePart
 	for _, t := range m.Tables {
 		parts = append(parts, t.Parts...)
 	}
-	return m.summary(true), each(ctx, parts, func(ctx context.Context, p *Part) error { return p.check(ctx, s, ids) })
+	return m.summary(true), each(ctx, parts, func(ctx context.Context, p *TablePart) error { return p.check(ctx, s, ids) })
 }
 
 // each does something to several items at once, until that fails.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 	"github.com/quarrytide/tidemark/internal/tools/latency"
 	"github.com/quarrytide/tidemark/internal/tools/ledger"
 )
@@ -46,6 +47,7 @@ func requireCorrect(t *testing.T, r *Report) {
 }
 
 func TestEveryKindOfPartnerGetsARightCopy(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for _, shape := range []ledger.KeyShape{ledger.IntKey, ledger.StringKey, ledger.CompositeKey} {
 		t.Run(string(shape), func(t *testing.T) {
 			t.Parallel()
@@ -72,6 +74,7 @@ func TestEveryKindOfPartnerGetsARightCopy(t *testing.T) {
 }
 
 func TestPlantedBugsFailTheirGate(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for name, tc := range map[string]struct {
 		bugs
 		gate string
@@ -100,6 +103,7 @@ func TestPlantedBugsFailTheirGate(t *testing.T) {
 }
 
 func TestUnknownOutcomeIsSettledAndCountsAsFailed(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for name, plainShare := range map[string]float64{"writes": 0, "plain writes": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -137,6 +141,7 @@ func TestSecondRunTakesOverTheTable(t *testing.T) {
 }
 
 func TestWorkersShareANight(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	cfg, cluster := shortNight(), startFake(t, bugs{})
 	cfg.Workers, cfg.Partners.Count = 4, 3
@@ -181,6 +186,7 @@ func TestWorkersShareANight(t *testing.T) {
 }
 
 func TestEveryShapeIsCheckedInBothFormats(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for _, shape := range []ledger.Shape{ledger.Tickets, ledger.Events, ledger.Orders, ledger.Features, ledger.Articles} {
 		t.Run(string(shape), func(t *testing.T) {
 			t.Parallel()
@@ -195,6 +201,7 @@ func TestEveryShapeIsCheckedInBothFormats(t *testing.T) {
 }
 
 func TestPartnerThatGivesUpFailsTheNight(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	cfg := shortNight()
 	cfg.Partners.Hold, cfg.Partners.GiveUp = time.Hour, 200*time.Millisecond

@@ -81,7 +81,7 @@ func (n SecondNight) Run(ctx context.Context, env Env) (report SecondReport, err
 	if err := r.admin.CreateTable(ctx, n.Table.Definition(r.name)); err != nil {
 		return report, err
 	}
-	defer r.cleanUp(context.WithoutCancel(ctx))
+	defer r.cleanUp(ctx)
 	report.SecondNight = n
 	if report.Bytes, err = r.prepare(ctx); err != nil {
 		return report, err
@@ -157,6 +157,11 @@ func (r *secondRun) commit(ctx context.Context, ops []client.Op) error {
 
 // cleanUp only reports what it cannot delete, since the figures stand.
 func (r *secondRun) cleanUp(ctx context.Context) {
+	if ctx.Err() != nil { // the signal may have stopped the nodes too
+		var cancel context.CancelFunc
+		ctx, cancel = tidyContext(ctx)
+		defer cancel()
+	}
 	var err error
 	for _, key := range r.keys {
 		err = cmp.Or(err, r.admin.DeleteKey(ctx, key.Name))

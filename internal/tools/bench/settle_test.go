@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // look is what a cluster of one node shows at one time.
@@ -51,6 +52,7 @@ func awaitLooks(ctx context.Context, t *testing.T, looks ...look) (int, error) {
 }
 
 func TestAClusterIsSettledOnlyAfterSeveralCalmLooksInARow(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	t.Parallel()
 	for name, busy := range map[string]look{
 		"under-replicated": {underReplicated: 1}, "compacting": {compactions: 2}, "lacking observers": {missingObservers: 3},

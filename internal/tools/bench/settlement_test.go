@@ -14,9 +14,11 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 func TestSlicesAreCheckedAgainstTheReplay(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for name, tc := range map[string]struct {
 		bugs
 		wrong []slice

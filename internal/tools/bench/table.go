@@ -81,18 +81,13 @@ func (w *worker) setUpTable(ctx context.Context, t *table, nodes int64) (loaded 
 	if ranges, err = w.team.barrier(ranges); err != nil || ranges == 0 {
 		return false, err
 	}
-	_, err = w.client.Table(ctx, t.name)
-	fill, hidden := w.commitTable, client.CodeOf(err) == client.TableNotFound
-	if hidden {
-		fill = w.loadTable
-	}
-	if err := fill(ctx, t, ranges, nodes); err != nil {
+	if err := w.loadTable(ctx, t, ranges, nodes); err != nil {
 		return false, err
 	}
 	if _, err := w.team.barrier(0); err != nil {
 		return false, err
 	}
-	if w.index == 0 && hidden {
+	if w.index == 0 {
 		if err := w.publishTable(ctx, t, ranges, nodes); err != nil {
 			return false, err
 		}
@@ -135,14 +130,8 @@ func (w *worker) prepareTable(ctx context.Context, t *table, nodes int64) (range
 	}
 	ranges = w.cfg.rangesFor(t, nodes)
 	w.env.Logf("Loading %s rows into %d ranges", grouped(l.Rows), ranges)
-	load, err := w.client.BeginLoad(ctx, client.LoadRequest{Table: name, Definition: new(l.Table(name))})
-	if load.Nodes > 0 || err != nil && client.CodeOf(err) != client.NotFound {
-		return ranges, err
-	}
-	if err := w.client.CreateTable(ctx, l.Table(name)); err != nil { // see [worker.commitTable]
-		return 0, err
-	}
-	return ranges, w.splitTable(ctx, t, ranges)
+	_, err = w.client.BeginLoad(ctx, client.LoadRequest{Table: name, Definition: new(l.Table(name))})
+	return ranges, err
 }
 
 // loadOf returns the load that worker 0 has begun. An earlier run may have left one too.

@@ -45,6 +45,9 @@ A table is delivered once the partner has reported a whole, checked copy of it f
 
 func describeTableCopy(c client.TableCopy) string {
 	text := c.Table + " " + strings.ReplaceAll(string(c.State), "_", " ")
+	if c.Reason == "released" {
+		return text + " (cancelled, or not verified)"
+	}
 	if c.Reason != "" {
 		return fmt.Sprintf("%s (%s)", text, c.Reason)
 	}

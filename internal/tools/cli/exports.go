@@ -24,16 +24,16 @@ func newExportsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		header := []string{"ID", "TABLE", "FORMAT", "OWNER", "STATE", "SIZE", "SENT", "RATE", "HELD", "LEASE LEFT", "LIMITED BY"}
+		header := []string{"ID", "TABLE", "FORMAT", "OWNER", "STATE", "SIZE", "SENT", "RATE", "HELD", "LEASE LEFT", "LIMITED BY", "COPY"}
 		return printList(cmd, flags, "exports", exports, header, func(e client.Export) []string {
 			row := []string{e.ID, e.Table, e.Format, e.Owner, exportState(e), display.Size(e.Bytes)}
 			if e.Checksum == "" {
 				row[len(row)-1] = "-"
 			}
 			if e.State != "active" {
-				return append(row, "-", "-", "-", "-", "-")
+				return append(row, "-", "-", "-", "-", "-", copyOf(e))
 			}
-			return append(row, display.Size(e.SentBytes), display.Size(e.BytesPerSecond)+"/s", display.Size(e.HeldBytes), display.Seconds(e.LeaseLeftSeconds), cmp.Or(e.LimitedBy, "-"))
+			return append(row, display.Size(e.SentBytes), display.Size(e.BytesPerSecond)+"/s", display.Size(e.HeldBytes), display.Seconds(e.LeaseLeftSeconds), cmp.Or(e.LimitedBy, "-"), copyOf(e))
 		})
 	})
 
@@ -107,6 +107,19 @@ func exportState(e client.Export) string {
 	return e.State
 }
 
+// copyOf says what has become of the client's copy, which the export's state does not tell: a cancelled export is released, as a finished one is.
+func copyOf(e client.Export) string {
+	switch {
+	case e.Verified:
+		return "verified"
+	case e.State == "released" || e.State == "expired":
+		return "not verified"
+	case e.State == "active" && e.SentBytes > e.Bytes && e.ConfirmedBytes < e.Bytes:
+		return "repeating"
+	}
+	return "-"
+}
+
 func printExport(cmd *cobra.Command, flags *clientFlags, e client.Export) error {
 	if flags.json {
 		return printJSON(cmd.OutOrStdout(), e)
@@ -116,6 +129,7 @@ func printExport(cmd *cobra.Command, flags *clientFlags, e client.Export) error 
 		{"Table", e.Table},
 		{"Format", e.Format},
 		{"State", exportState(e)},
+		{"Copy", copyOf(e)},
 		{"Snapshot", e.SnapshotTS.String()},
 		{"Taken", display.WallTime(e.SnapshotTime) + lateness(e.LateSeconds)},
 		{"Expires", display.WallTime(e.ExpiresAt)},

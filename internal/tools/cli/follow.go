@@ -26,7 +26,7 @@ func newFollowCommand() *cobra.Command {
 		Short: "Keep the tables of a live PostgreSQL in the cluster",
 		Long: `Follow creates the tables of a PostgreSQL publication, copies them, and then applies every
 transaction until it is stopped. Each export of them is a state that PostgreSQL had between two
-transactions. It needs an admin's key, PostgreSQL 15 or later with wal_level = logical, and a
+transactions. It needs an admin's key, PostgreSQL 15.2 or later with wal_level = logical, and a
 role that has REPLICATION and may read the tables. Give the password in PGPASSWORD or ~/.pgpass.
 
 It outlasts outages of either side, and goes on where it was when it is run again. A second

@@ -20,6 +20,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/server/node"
+	"github.com/quarrytide/tidemark/internal/system/threads"
 )
 
 const minSecretBytes = 16
@@ -60,6 +61,7 @@ SIGTERM hands its work to other nodes and stops it. SIGHUP reloads its TLS certi
 			go hangups.each(cmd.Context(), func() { f.cert.reload(cfg.Logger) })
 			runtime.MemProfileRate = 8 << 20 // the default's stack traces cost a busy node 1% of its CPU
 			go cfg.Memory.Keep(cfg.Logger)
+			go threads.KeepSpare(cmd.Context(), cfg.Logger)
 			return node.Run(cmd.Context(), cfg)
 		},
 	}

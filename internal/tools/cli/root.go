@@ -119,7 +119,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 }
 
 // postgresPassword finds one in an error that repeats a URL which was given in the wrong place.
-var postgresPassword = regexp.MustCompile(`(postgres(?:ql)?://[^\s:/@]*:)\S*(@)|(\bpassword=)[^\s&"]+`)
+var postgresPassword = regexp.MustCompile(`(postgres(?:ql)?://[^\s:/@]*:)\S*(@)|(password=)(?:'(?:\\.|[^'\\])*'|[^\s&"]+)`)
 
 // explain prints a command's error, and returns its exit code.
 func explain(ctx context.Context, cmd *cobra.Command, err error, started bool) int {

@@ -94,6 +94,9 @@ func readPublicKey(given string) (key client.PublicKey, _ error) {
 		}
 		return key.UnmarshalText(bytes.TrimSpace(text)) == nil
 	}
+	if given == "" {
+		return key, usageError{errors.New("a folder of Parquet parts needs --public-key; check a folder of NDJSON or CSV file by file, with the --sha256 that its manifest.json gives")}
+	}
 	if parses([]byte(given)) {
 		return key, nil
 	}

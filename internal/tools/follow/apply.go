@@ -43,8 +43,6 @@ type applier struct {
 	// probe is the latest look at PostgreSQL, and unpassed has earlier ones that the position has yet to pass.
 	probe    upstream.Probe
 	unpassed []upstream.Probe
-	// slotRestart is from the last look at the slot, and is on the server's disk by the next.
-	slotRestart changes.LSN
 	// releaseAt is the position from which the source may be released, if someone waits for that.
 	releaseAt                       changes.LSN
 	probedAt, committedAt, slotSeen time.Time
@@ -140,6 +138,9 @@ func (a *applier) apply(ctx context.Context, b batch, backlog bool) error {
 	if err := a.check(ctx, b, idle); err != nil {
 		return err
 	}
+	if err := a.vouchFor(ctx, max(b.reach(), b.after.position), idle); err != nil {
+		return err
+	}
 	if err := a.sending.Wait(); err != nil {
 		return err
 	} else if b.gap != nil {
@@ -153,7 +154,6 @@ func (a *applier) apply(ctx context.Context, b batch, backlog bool) error {
 		err = a.leapToPresent(ctx, &b)
 		a.rowsAhead.NoteRead(read, a.position, a.ahead)
 	}
-	b.split = b.split || a.awaitsTruncation()
 	if err == nil && !b.split {
 		b.split, err = a.writeAtomically(ctx, b, writes)
 	}
@@ -164,12 +164,7 @@ func (a *applier) apply(ctx context.Context, b batch, backlog bool) error {
 	if err = a.writeSplit(ctx, &b, writes, truncated); err != nil {
 		return err
 	}
-	for name, n := range a.note.Tables {
-		if n.Rewrite != nil && n.Rewrite.Before <= a.position {
-			return &changes.Gap{Table: name, Cause: "has been rewritten"}
-		}
-	}
-	later := a.awaitsTruncation() || backlog && !wasAhead && time.Now().Before(a.splitUntil)
+	later := backlog && !wasAhead && time.Now().Before(a.splitUntil)
 	if !a.isWhole() || later && !b.atDue {
 		return nil
 	}
@@ -177,16 +172,6 @@ func (a *applier) apply(ctx context.Context, b batch, backlog bool) error {
 		return err
 	}
 	return a.commit(ctx, batch{atDue: b.atDue, after: a.place}, nil)
-}
-
-// awaitsTruncation reports whether a table has a new file that the stream has yet to explain.
-func (a *applier) awaitsTruncation() bool {
-	for _, n := range a.note.Tables {
-		if n.Rewrite != nil {
-			return true
-		}
-	}
-	return false
 }
 
 // overshot reports whether the tables already have something from after the next scheduled time.
@@ -221,7 +206,7 @@ func (a *applier) check(ctx context.Context, b batch, afresh bool) error {
 	}
 	// The stream cannot pass the middle of a record, where an open transaction can leave the flushed log for many seconds.
 	if len(pieces) == 0 && len(a.unpassed) > 0 && a.probe.Time.Sub(a.unpassed[0].Time) > idleRound && a.unpassed[0].Flushed == a.probe.Flushed {
-		if _, _, err := a.conn.Mark(ctx); err != nil {
+		if _, _, err := a.mark(ctx); err != nil {
 			return err
 		}
 	}
@@ -231,11 +216,7 @@ func (a *applier) check(ctx context.Context, b batch, afresh bool) error {
 	slot, err := a.conn.Slot(ctx, a.slot)
 	a.slotSeen = time.Now()
 	a.Progress.heldBytes.Store(slot.HeldBytes)
-	if err != nil {
-		return err
-	}
-	a.note.Stored, a.slotRestart = max(a.note.Stored, a.slotRestart), slot.Restart
-	return a.save(ctx)
+	return err
 }
 
 func (a *applier) look(ctx context.Context) error {
@@ -276,7 +257,7 @@ func (a *applier) describeAgain(ctx context.Context) error {
 }
 
 func (a *applier) leapToPresent(ctx context.Context, b *batch) error {
-	at, now, err := a.conn.Mark(ctx)
+	at, now, err := a.mark(ctx)
 	if err != nil {
 		return err
 	}
@@ -327,19 +308,9 @@ func (a *applier) writeSplit(ctx context.Context, b *batch, writes []changes.Wri
 	if writing, ahead := a.writing, a.position < a.ahead; len(writes) > 0 {
 		a.sending.Go(func() error { return a.writeInParallel(writing, writes, ahead) })
 	}
-	for _, p := range b.pieces {
-		for _, t := range p.Truncated {
-			if n := a.note.Tables[t.Name]; n.Rewrite != nil && n.Rewrite.XID == p.XID {
-				n.Rewrite = nil
-			}
-		}
-	}
 	b.after.split = a.split
 	a.pass(*b)
-	if len(truncated) == 0 {
-		return nil
-	}
-	return a.save(ctx)
+	return nil
 }
 
 // pass moves on past a batch.
@@ -386,7 +357,7 @@ func (a *applier) releaseIfAsked(ctx context.Context) (err error) {
 	case !a.follower.Source().Releasing:
 		return nil
 	case a.releaseAt == 0:
-		a.releaseAt, _, err = a.conn.Mark(ctx)
+		a.releaseAt, _, err = a.mark(ctx)
 		return err
 	case a.position < a.releaseAt:
 		return nil

@@ -52,7 +52,7 @@ func (s *session) leapToSnapshot(ctx context.Context) (*upstream.Snapshot, conte
 		return nil, nil, err
 	}
 	var writing context.Context
-	_, now, err := s.conn.Mark(ctx)
+	_, now, err := s.mark(ctx)
 	if err == nil {
 		writing, err = s.leap(ctx, snapshot.Position, now)
 	}

@@ -5,6 +5,7 @@
 //     PostgreSQL's catalog, taken after those had committed, has found no change that the stream leaves out.
 //   - Whatever is read from a table, and not from the stream, is ahead of the stream. The cluster is told how far before it is written,
 //     and the stream is then applied up to there, which leaves every row exact.
+//   - Before the cluster gets anything up to a position, the log has a mark of this follower's after it. A log that lacks one is another.
 //   - The slot is confirmed only up to a position that the cluster has stored. A slot that is further on has skipped changes.
 //
 // There is one way to recover. After any failure a new session begins from what the cluster has stored, as it does after a kill.
@@ -59,6 +60,16 @@ type run struct {
 	follower *client.Follower
 	slot     string
 	claimed  chan struct{}
+	// last is the connection of the last session, if its log was proven. While it lives, the next session needs no proof.
+	last *upstream.Conn
+}
+
+// keep closes the connection that it replaces.
+func (r *run) keep(conn *upstream.Conn) {
+	if r.last != nil {
+		r.last.Close()
+	}
+	r.last = conn
 }
 
 // Run follows until ctx ends or the source is released, and then returns nil. It outlasts outages, and fails only where a person is needed.
@@ -69,6 +80,7 @@ func Run(ctx context.Context, c *client.Client, server *upstream.Server, o Optio
 	group.Go(func() error { return r.refresh(running) })
 	group.Go(func() error { return r.Progress.report(running, r.Notify) })
 	err := group.Wait()
+	r.keep(nil)
 	if ctx.Err() != nil {
 		err = nil
 	}

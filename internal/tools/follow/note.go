@@ -15,7 +15,10 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/follow/upstream"
 )
 
-const noteFormat = 1
+const (
+	noteFormat          = 1
+	mayHaveBeenUnlogged = "has been truncated or rewritten, and may have been unlogged for a while, since the publication does not name it"
+)
 
 // note is what a source's followers keep in the cluster for each other. Work is entered here before it is done, and can be done twice.
 type note struct {
@@ -25,8 +28,8 @@ type note struct {
 	Slot        string
 	// Start is where the slot begins, and zero until it has been made.
 	Start changes.LSN
-	// Stored is a position that the slot has had on the server's disk, so that no crash takes it further back.
-	Stored changes.LSN `json:",omitempty"`
+	// Marks are those that vouch for the log which has been followed.
+	Marks marks `json:",omitzero"`
 	// Reach and Time are those of the latest rows that were read from the tables, and not from the stream.
 	Reach  changes.LSN
 	Time   time.Time
@@ -42,13 +45,8 @@ type tableNote struct {
 	Copy *copyNote `json:",omitempty"`
 	// Attached has the partitions whose rows are yet to be read.
 	Attached []uint32 `json:",omitempty"`
-	// Rewrite says that it has got a new file, which was for a TRUNCATE only if the stream has that.
-	Rewrite *rewrite `json:",omitempty"`
-}
-
-type rewrite struct {
-	XID    uint32
-	Before changes.LSN
+	// Rewrite is a doubt about a new file, as earlier builds noted it.
+	Rewrite json.RawMessage `json:",omitempty"`
 }
 
 type copyNote struct {
@@ -99,6 +97,11 @@ func (n *note) start(position changes.LSN) changes.LSN {
 	return max(position, n.Start, earliest)
 }
 
+// furthest returns the position up to which the source's tables may have anything of the log.
+func (n *note) furthest(source client.Source) changes.LSN {
+	return max(changes.LSN(max(source.LSN, source.Reach)), n.Reach, n.Start)
+}
+
 // reshape notes what a table needs in order to go from its last shape to the present one, which it has at some position.
 func (t *tableNote) reshape(now *upstream.Table, at changes.LSN) {
 	was := t.Shape
@@ -106,6 +109,8 @@ func (t *tableNote) reshape(now *upstream.Table, at changes.LSN) {
 	t.noteDropped(was)
 	switch same := was.Equal(now.Shape); {
 	case t.Stale != "":
+	case t.Rewrite != nil:
+		t.Stale = mayHaveBeenUnlogged
 	case t.Copy != nil && !same:
 		t.Stale = "has changed during its copy"
 	case t.Copy != nil && !t.needsCopy():
@@ -144,8 +149,8 @@ func (t *tableNote) reshapeStorage(was upstream.Shape, now *upstream.Table, at c
 			return "has had a partition detached, dropped, truncated or rewritten"
 		case !sameColumns:
 			return "has been rewritten"
-		case !now.AlwaysLogged: // it may have been unlogged for a while
-			t.Rewrite = &rewrite{now.Writer, at}
+		case !now.AlwaysLogged && (was.Toast == 0 || was.Toast != now.Shape.Toast):
+			return mayHaveBeenUnlogged
 		}
 	}
 	for holder := range now.Shape.Storage {

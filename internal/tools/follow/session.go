@@ -18,6 +18,9 @@ type session struct {
 	*run
 	conn        *upstream.Conn
 	publication *upstream.Publication
+	// proven says that the log which conn reaches is known to be the one that has been followed. Its marks vouch for that up to marked.
+	proven bool
+	marked changes.LSN
 
 	noteMu sync.Mutex // held to change or save the note during a copy
 	note   *note
@@ -29,7 +32,9 @@ func (r *run) session(ctx context.Context) (err error) {
 	if s.conn, err = r.server.Connect(ctx); err != nil {
 		return err
 	}
-	defer s.conn.Close()
+	s.proven = r.last != nil && s.conn.Continues(ctx, r.last)
+	r.keep(nil)
+	defer s.close()
 	if err = s.open(ctx); err != nil {
 		return err
 	}
@@ -40,6 +45,14 @@ func (r *run) session(ctx context.Context) (err error) {
 		return fmt.Errorf("%w: %s", errReshaped, err.Error())
 	}
 	return err
+}
+
+func (s *session) close() {
+	if s.proven {
+		s.keep(s.conn)
+	} else {
+		s.conn.Close()
+	}
 }
 
 func (s *session) catalogHasChanged(ctx context.Context) bool {
@@ -76,10 +89,8 @@ func (s *session) open(ctx context.Context) error {
 	origin, lost, err := s.examine(ctx, source)
 	if err != nil {
 		return err
-	} else if origin != s.note.Origin { // a standby's copy of the slot may be behind
-		s.note.Stored = 0
 	}
-	if lost == "" && s.note.Start != 0 {
+	if lost == "" && s.note.Start != 0 && !s.proven {
 		lost, err = s.rewound(ctx, source)
 	}
 	if err != nil {
@@ -91,6 +102,9 @@ func (s *session) open(ctx context.Context) error {
 		err = s.beginAfresh(ctx, origin, lost)
 	}
 	s.slot, s.note.Origin, s.note.Publication = s.note.Slot, origin, s.Publication
+	if err == nil && (!s.proven || s.note.Marks.Text == "") {
+		err = s.beginMarks(ctx)
+	}
 	if err != nil || s.note.Start != 0 {
 		return err
 	}
@@ -147,7 +161,7 @@ func (s *session) examine(ctx context.Context, source client.Source) (_ upstream
 		return upstream.Origin{}, "", err
 	}
 	s.saved = source.Note
-	origin, lost, err := s.server.Identify(ctx, s.note.Origin, max(changes.LSN(max(source.LSN, source.Reach)), s.note.Reach, s.note.Start))
+	origin, lost, err := s.server.Identify(ctx, s.note.Origin, s.note.furthest(source))
 	if err == nil && lost == "" && s.note.Start != 0 {
 		lost, err = s.slotFault(ctx, changes.LSN(source.LSN))
 	}

@@ -58,7 +58,7 @@ func (s *session) noteShapes(ctx context.Context) (err error) {
 	for _, t := range s.publication.Tables {
 		n := s.note.Tables[t.Definition.Name]
 		if at == 0 && !n.Shape.Equal(t.Shape) {
-			at, _, err = s.conn.Mark(ctx)
+			at, _, err = s.mark(ctx)
 		}
 		if err != nil {
 			return err
@@ -191,7 +191,7 @@ func (s *session) alterInPlace(ctx context.Context, t *upstream.Table, there cli
 	if !needed {
 		return nil
 	}
-	at, now, err := s.conn.Mark(ctx)
+	at, now, err := s.mark(ctx)
 	if err != nil {
 		return err
 	}
@@ -228,7 +228,10 @@ func (s *session) readAttached(ctx context.Context, t *upstream.Table) error {
 	for _, partition := range n.Attached {
 		blank, err := s.conn.IsBlank(ctx, partition)
 		if err == nil && !blank {
-			s.Notify(fmt.Sprintf("table %q has got a partition with rows, which are being copied", t.Definition.Name))
+			s.Notify(fmt.Sprintf("table %q has got a partition that may have rows, which are being copied", t.Definition.Name))
+			arrival := n.Arrivals[partition]
+			arrival.Filled = true
+			n.Arrivals[partition] = arrival
 			err = s.readPartition(ctx, t, partition)
 		}
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // wantTable loads text, and compares the table's CSV export.
@@ -177,6 +178,7 @@ func TestAnExportWithARowLikeItsHeaderLoadsBack(t *testing.T) {
 }
 
 func TestAColumnIsReadWithOneDecimalMark(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	long := func(row, last string) string {
 		return "id\tamount\tn\n" + strings.Repeat(row+"\n", headBytes/len(row)) + last + "\n"
 	}

@@ -36,7 +36,7 @@ type row struct {
 
 // block is the rows of a chunk.
 type block struct {
-	from *part
+	from *inputFile
 	extent
 	text chunk
 	rows []row

@@ -16,6 +16,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // filesOf names some texts a, b and so on. Every second one comes through a pipe.
@@ -113,6 +114,7 @@ func TestTheCountOfAPipeIsCheckedBeforeAnyRowIsWritten(t *testing.T) {
 }
 
 func TestAFooterIsLeftOutOfAnyInput(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	const footer = "\nSum: \"unknown\nprinted today"
 	for _, rows := range []string{"id,n\n", "id,n\n1,1\n", manyRows(headBytes - 40), manyRows(headBytes + chunkBytes)} {
 		for _, text := range []string{rows + footer, rows + footer + "\n\n", strings.ReplaceAll(rows+footer+"\n", "\n", "\r\n"), strings.ReplaceAll(rows+footer, "\n", "\r"), gzipped(rows + footer)} {

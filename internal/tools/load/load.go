@@ -173,7 +173,7 @@ func (r *Report) outcome(err error) string {
 type job struct {
 	cluster Cluster
 	opts    Options
-	parts   []*part
+	parts   []*inputFile
 	missing bool         // the table is to be created
 	sample  sample       // of the keys that were checked
 	ordered *ordered     // the rows that were checked, if they are to be all of the table
@@ -191,7 +191,7 @@ func (j *job) run(ctx context.Context, table string, files []File) error {
 	}
 	j.opts.everyColumn = !j.missing && !j.opts.Changes && j.mayErase(ctx, def)
 	for _, file := range files {
-		p := &part{fromPipe: regularFile(file.Content) == nil}
+		p := &inputFile{fromPipe: regularFile(file.Content) == nil}
 		if len(files) > 1 {
 			p.name = file.Name
 		}
@@ -313,7 +313,7 @@ func (j *job) mayBeMisjudged(err error) bool {
 
 // firstPass yields the rows of all files in order, up to the first fault.
 func (j *job) firstPass(ctx context.Context) blocks {
-	rows := j.each(ctx, (*part).firstPass)
+	rows := j.each(ctx, (*inputFile).firstPass)
 	if j.opts.creating() && !j.opts.KeepLast {
 		rows = j.unique(ctx, rows)
 	}
@@ -374,7 +374,7 @@ func (j *job) write(ctx context.Context, table string) error {
 		return err
 	}
 	defer j.watch(w)()
-	rows := j.each(ctx, (*part).lastPass)
+	rows := j.each(ctx, (*inputFile).lastPass)
 	if j.piped() {
 		rows = j.firstPass(ctx)
 		defer j.noteFooters()

@@ -24,7 +24,7 @@ func byKey(m mark, key []byte) int { return bytes.Compare(m.key, key) }
 type stretch struct {
 	mark
 	extent
-	from   *part
+	from   *inputFile
 	asItIs bool
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // ordinaryFile is a kind of file that has nothing but rows. Its first column is its key.
@@ -62,6 +63,7 @@ var ordinaryFiles = map[string]ordinaryFile{
 }
 
 func TestOrdinaryFilesLoad(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	for name, kind := range ordinaryFiles {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -11,7 +11,7 @@ import (
 
 // propose makes up a table from all rows of some files. A column gets a type other than string only if that
 // keeps each of its values, and keeps different ones different. The notes name columns that came close.
-func propose(ctx context.Context, parts []*part, table string, opts Options) (def schema.Definition, notes []string, err error) {
+func propose(ctx context.Context, parts []*inputFile, table string, opts Options) (def schema.Definition, notes []string, err error) {
 	def.Name = table
 	if opts.NoHeader {
 		return def, nil, errors.New("without a header the columns have no names: create the table first")

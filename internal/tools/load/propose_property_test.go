@@ -15,6 +15,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // cell is a value as its writer spelled it and meant it. Text means only itself.
@@ -189,6 +190,7 @@ func keeps(kind schema.Type, wrote cell, got string) bool {
 }
 
 func TestCreateKeepsWhatAFileMeansOrStops(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	// Any other error would be the load refusing a type that it chose itself.
 	doubts := []error{errStray, errWhichMark, errWhichOrder, errCommaOrList, errPointOrGroup, errMixedJSON, errNoJSONType}
 	const files = 2000

@@ -18,6 +18,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/zstdfile"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
 // backupOf returns the .zst file that pull writes for some pieces of a table.
@@ -106,6 +107,7 @@ func (c changingCluster) Ranges(ctx context.Context, table string) ([]client.Ran
 }
 
 func TestAFileThatChangesDuringALoadFailsIt(t *testing.T) {
+	quick.SkipUnlessLong(t)
 	text := manyRows(12 << 20) // more than is read ahead
 	for name, stored := range map[string]string{"plain": text, "with a byte-order mark": byteOrderMark + text} {
 		for _, checking := range []bool{true, false} {

@@ -47,7 +47,7 @@ type skimmed struct {
 	lastKey []byte
 }
 
-func (p *part) skim(c chunk) (skimmed, error) {
+func (p *inputFile) skim(c chunk) (skimmed, error) {
 	if p.reading.hasDoubtfulTime(c.text) {
 		return skimmed{}, errUnknownZone // the check then finds the line, if there is one
 	}
@@ -57,7 +57,7 @@ func (p *part) skim(c chunk) (skimmed, error) {
 
 // mayBeExport reports whether a file is worth skimming, and any of its lines that a node takes would be read here in the same way.
 // A node takes a row that leaves out a column.
-func (p *part) mayBeExport() bool {
+func (p *inputFile) mayBeExport() bool {
 	return !p.reading.opts.everyColumn && p.input.plain && !p.input.whole && p.input.opts.SkipFooter == 0 && p.input.ends == schema.LF && p.reading.newConverter().exactJSON
 }
 

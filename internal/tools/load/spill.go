@@ -37,7 +37,7 @@ func (j *job) refuseRepeatOnDisk(ctx context.Context, rows int64) error {
 	} else if first == rows {
 		return nil
 	}
-	for b, err := range j.each(ctx, (*part).inOrder) {
+	for b, err := range j.each(ctx, (*inputFile).inOrder) {
 		if err != nil {
 			return err
 		}
@@ -61,7 +61,7 @@ func (j *job) firstRepeat(ctx context.Context, rows int64) (first int64, err err
 		partitions[i].out = bufio.NewWriterSize(partitions[i].file, 64<<10)
 	}
 	var number int64
-	for b, err := range j.each(ctx, (*part).inOrder) {
+	for b, err := range j.each(ctx, (*inputFile).inOrder) {
 		if err != nil {
 			return 0, err
 		}

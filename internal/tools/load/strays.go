@@ -240,7 +240,7 @@ func (c *census) stray() *LineError {
 }
 
 // refuseStrays yields all rows, and then an error if one of them does not look like data beside the others.
-func (p *part) refuseStrays(rows blocks) blocks {
+func (p *inputFile) refuseStrays(rows blocks) blocks {
 	return func(yield func(block, error) bool) {
 		all := p.reading.newCensus()
 		for b, err := range rows {

@@ -126,7 +126,7 @@ func (s *runningSums) isLabelled(record []byte) bool {
 }
 
 // refuseTotals yields the rows up to the first that has a sum of those above it. The first row can be judged only after all have been yielded.
-func (p *part) refuseTotals(rows blocks) blocks {
+func (p *inputFile) refuseTotals(rows blocks) blocks {
 	width := len(p.reading.summed)
 	if width == 0 {
 		return rows

@@ -48,7 +48,7 @@ func (j *job) requireWhole(ctx context.Context) error {
 
 // doubtOf returns why a file may lack some of what was meant to be in it, or nil. To name a file that has rows and ends its last line is to vouch for it.
 // A count shows that no row is missing, but only a JSON object shows its own end.
-func (j *job) doubtOf(ctx context.Context, p *part) error {
+func (j *job) doubtOf(ctx context.Context, p *inputFile) error {
 	counted, doubt := j.opts.ExpectRows != nil, errNoRows
 	switch {
 	case j.opts.AssumeWhole:
@@ -71,7 +71,7 @@ func (j *job) doubtOf(ctx context.Context, p *part) error {
 }
 
 // count takes note of the file's next block.
-func (p *part) count(b block) {
+func (p *inputFile) count(b block) {
 	p.rows += int64(len(b.rows))
 	p.unended = endsWithinLine(b.text.text, p.input.ends)
 }

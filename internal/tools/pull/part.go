@@ -41,7 +41,7 @@ func (r *run) download(ctx context.Context) (_ finished, _ Sums, err error) {
 		return finished{}, Sums{}, err
 	}
 
-	p := &part{run: r, file: f, content: start.File, hashes: r.newHashes(), saved: &start}
+	p := &partialFile{run: r, file: f, content: start.File, hashes: r.newHashes(), saved: &start}
 	p.hashed = start.File.Size == 0 || r.SkipSHA256 || p.hashes.restore(start.Hashes)
 	p.latest.Store(&start)
 	p.transfer = &transfer{Job: r.Job, export: *r.state.Export, from: start.Position, hash: p.hashes.export, takesFrames: r.state.Writers.LockedUnder != ""}
@@ -77,8 +77,8 @@ type packer interface {
 	Flush() error
 }
 
-// part is the part file while it is being filled.
-type part struct {
+// partialFile is the partialFile file while it is being filled.
+type partialFile struct {
 	run      *run
 	transfer *transfer
 	file     file
@@ -88,13 +88,13 @@ type part struct {
 	hashed   bool                 // the hashes cover what earlier runs wrote
 	latest   atomic.Pointer[mark] // written, but perhaps not synced
 	saved    *mark
-	varied   bool       // see [part.vary]
+	varied   bool       // see [partialFile.vary]
 	saving   sync.Mutex // guards the run's state
 }
 
 // Write overwrites any bytes that an earlier run wrote and did not count. It does not cut them off, because
 // a run that is being taken over may rely on them.
-func (p *part) Write(b []byte) (int, error) {
+func (p *partialFile) Write(b []byte) (int, error) {
 	if info, err := p.file.Stat(); err != nil {
 		return 0, err
 	} else if info.Size() < p.content.Size { // the write would leave a hole
@@ -104,7 +104,7 @@ func (p *part) Write(b []byte) (int, error) {
 }
 
 // store writes a piece, or hands it to the packer.
-func (p *part) store(piece *client.Received, ofExport []byte) (err error) {
+func (p *partialFile) store(piece *client.Received, ofExport []byte) (err error) {
 	switch frames, ok := p.packer.(*frameWriter); {
 	case ok && piece.Zstd != nil:
 		if err = p.vary(); err == nil {
@@ -122,7 +122,7 @@ func (p *part) store(piece *client.Received, ofExport []byte) (err error) {
 }
 
 // advance marks a position as soon as the file holds just the text below it.
-func (p *part) advance(at client.Position, ofExport []byte) error {
+func (p *partialFile) advance(at client.Position, ofExport []byte) error {
 	p.run.received.Store(true)
 	stored := func() {
 		reached := &mark{Position: at, File: p.content}
@@ -138,7 +138,7 @@ func (p *part) advance(at client.Position, ofExport []byte) error {
 	return nil
 }
 
-func (p *part) fill(ctx context.Context) error {
+func (p *partialFile) fill(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var syncErr error
@@ -156,7 +156,7 @@ func (p *part) fill(ctx context.Context) error {
 	return errors.Join(err, p.checkpoint())
 }
 
-func (p *part) receive(ctx context.Context) (err error) {
+func (p *partialFile) receive(ctx context.Context) (err error) {
 	switch w := p.hashes.ofFile(p); p.run.Container {
 	case Zstd:
 		if p.packer, err = newFrameWriter(w); err == nil && p.content.Size == 0 {
@@ -184,7 +184,7 @@ func (p *part) receive(ctx context.Context) (err error) {
 
 // closeParquet adds the last row group and the footer. The footer repeats what earlier runs wrote, so that must have been checked.
 // The state does not count the footer: a later run would write the same one again.
-func (p *part) closeParquet(rows *parquetfile.Writer) error {
+func (p *partialFile) closeParquet(rows *parquetfile.Writer) error {
 	earlier, err := os.Open(p.run.paths.part)
 	if err != nil {
 		return changedIfGone(p.run.paths.part, err)
@@ -199,7 +199,7 @@ func (p *part) closeParquet(rows *parquetfile.Writer) error {
 	return p.checkpoint()
 }
 
-func (p *part) checkpoint() error {
+func (p *partialFile) checkpoint() error {
 	latest := p.latest.Load()
 	if latest == p.saved {
 		return nil
@@ -219,7 +219,7 @@ func (p *part) checkpoint() error {
 }
 
 // finish cuts off anything that follows the export's last byte.
-func (p *part) finish(ctx context.Context) (f finished, sums Sums, err error) {
+func (p *partialFile) finish(ctx context.Context) (f finished, sums Sums, err error) {
 	f = finished{Content: p.content}
 	if f.info, err = p.file.Stat(); err == nil && f.info.Size() > p.content.Size {
 		err = errors.Join(p.file.Truncate(p.content.Size), durable.Sync(p.file))

@@ -125,7 +125,7 @@ func (r *run) renew(ctx context.Context) (Result, error) {
 
 // renew is the [client.Renewal] of a Parquet file, whose open row group is only in memory. Going back to the stored bytes would fetch that again,
 // and for ever if no export lasts as long. If this fails, [run.renew] still has its turn.
-func (p *part) renew(ctx context.Context, ended client.Export, cause error) (client.Export, error) {
+func (p *partialFile) renew(ctx context.Context, ended client.Export, cause error) (client.Export, error) {
 	r := p.run
 	if !r.received.Load() { // the export may be an earlier run's, and its snapshot last night's
 		return client.Export{}, cause

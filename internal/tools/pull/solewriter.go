@@ -101,7 +101,7 @@ func (r *run) copyPart(ctx context.Context) (file, error) {
 }
 
 // vary must succeed before any of the nodes' frames are written.
-func (p *part) vary() error {
+func (p *partialFile) vary() error {
 	if p.varied {
 		return nil
 	}

@@ -92,7 +92,7 @@ func TestACheckpointAndTheFirstOfTheNodesFramesAreBothSaved(t *testing.T) {
 	defer f.Close()
 	for offset := range int64(50) {
 		r.state = state{}
-		filling := &part{run: r, file: f, transfer: &transfer{}}
+		filling := &partialFile{run: r, file: f, transfer: &transfer{}}
 		filling.latest.Store(&mark{Position: client.Position{Offset: offset}})
 		var both errgroup.Group
 		both.Go(filling.checkpoint)

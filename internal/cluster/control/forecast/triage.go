@@ -24,8 +24,8 @@ const (
 	// would finish together, and an error would lose them all: alone, they may no longer share their rendering.
 	// One goes first alone if savedLeasePart of its lease is enough.
 	turnPart, savedLeasePart = 0.25, 0.9
-	// A download is late only if it would expire at doubt times the pace that was measured.
-	doubt = 1.1
+	// A download is late only if it would expire at paceMargin times the pace that was measured.
+	paceMargin = 1.1
 )
 
 // Progress is how far a download has got that waits for the cluster, and not for its link.
@@ -94,7 +94,7 @@ func (f Forecast) triage(share Share) (yielding []int, seconds float64) {
 	}
 	var safe []Download
 	var late []int
-	for i, finish := range (Forecast{doubt * f.Capacity, f.Downloads}).Finishes() {
+	for i, finish := range (Forecast{paceMargin * f.Capacity, f.Downloads}).Finishes() {
 		if math.IsInf(finish, 1) {
 			late = append(late, i)
 		} else {

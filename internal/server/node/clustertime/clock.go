@@ -85,8 +85,8 @@ func (c *Clock) Boot() folder.Boot {
 // secretGrace is how long a node waits to be told that a secret has ended.
 const secretGrace = time.Second
 
-// Doubts reports whether a key's secret may have ended without the node's hearing of that. It counts on from the voters' clocks, since its own may be wrong.
-func (c *Clock) Doubts(key *meta.Key) bool {
+// MayHaveExpired reports whether a key's secret may have ended without the node's hearing of that. It counts on from the voters' clocks, since its own may be wrong.
+func (c *Clock) MayHaveExpired(key *meta.Key) bool {
 	if key.ExpiresAt.IsZero() && len(key.OldSecrets) == 0 {
 		return false
 	}

@@ -120,18 +120,18 @@ func mendBrokenRows(host *replica.Host, broken []statemachine.Interval) []statem
 	})
 }
 
-func stillNeeded(doubts []statemachine.Interval) error {
-	return fmt.Errorf("%w. The first is at the key %q", errStillNeeded, doubts[0].Start)
+func stillNeeded(taints []statemachine.Interval) error {
+	return fmt.Errorf("%w. The first is at the key %q", errStillNeeded, taints[0].Start)
 }
 
 func dropBadBlocks(host *replica.Host, table store.TableFile) (needed []statemachine.Interval, _ error) {
-	doubts, err := host.Store.Rewrite(table)
-	if len(doubts) > 0 {
-		host.MendWithin(host.DeleteUnowned(doubts))
-		doubts, err = host.Store.Rewrite(table)
+	taints, err := host.Store.Rewrite(table)
+	if len(taints) > 0 {
+		host.MendWithin(host.DeleteUnowned(taints))
+		taints, err = host.Store.Rewrite(table)
 	}
-	if len(doubts) > 0 {
-		return doubts, stillNeeded(doubts)
+	if len(taints) > 0 {
+		return taints, stillNeeded(taints)
 	}
 	return nil, err
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/peers"
 	"github.com/quarrytide/tidemark/internal/server/node/witness"
 	"github.com/quarrytide/tidemark/internal/server/upkeep"
+	"github.com/quarrytide/tidemark/internal/storage/quorum"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/system/boottime"
 )
@@ -197,13 +198,12 @@ func (s *Sender) heartbeat(activity []meta.Activity) outcome {
 }
 
 // confirmedRanges returns the ranges for which this node has heard of a view's pending revocations and recoveries. A clone's image may lack some that its original serves.
+// If nothing is pending, it returns only those with a pair of voters, of which this node could be the survivor.
 func (s *Sender) confirmedRanges(view *meta.View) (ranges []base.RangeID) {
-	if len(view.Revocations) == 0 && !slices.ContainsFunc(view.Recoveries, func(r meta.Recovery) bool { return !r.Done }) {
-		return nil
-	}
+	pending := len(view.Revocations) > 0 || slices.ContainsFunc(view.Recoveries, func(r meta.Recovery) bool { return !r.Done })
 	for _, r := range s.cfg.Host.Replicas() {
-		if r.Confirmed() {
-			ranges = append(ranges, r.Descriptor().ID)
+		if d := r.Descriptor(); r.Confirmed() && (pending || quorum.HasPair(d)) {
+			ranges = append(ranges, d.ID)
 		}
 	}
 	return ranges

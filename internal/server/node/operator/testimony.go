@@ -76,7 +76,7 @@ func recordsOf(replayed *replay.Result) records {
 	for in := record.WholeSpace(statemachine.MetaSpace); in.Start < in.End; {
 		page := replayed.Page(in)
 		in.Start = page.Next
-		if len(page.Doubtful) > 0 {
+		if len(page.Tainted) > 0 {
 			return nil
 		}
 		for i, key := range page.Keys {

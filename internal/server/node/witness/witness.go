@@ -1,6 +1,6 @@
 // Package witness finds out from the other nodes whether this node's disk has gone back.
 //
-// A quorum makes up for one disk that has gone back, and must not rest on two. So a storage node's unconfirmed replicas are doubted
+// A quorum makes up for one disk that has gone back, and must not rest on two. So a storage node's unconfirmed replicas are [quorum.MaybeRolledBack]
 // until the other nodes have said how far they saw its log go, and for as long as they are unconfirmed if one saw it go further.
 package witness
 
@@ -83,8 +83,8 @@ func New(ctx context.Context, cfg Config) *Inquiry {
 // WentBack reports whether the disk is known to have gone back.
 func (q *Inquiry) WentBack() bool { return q.wentBack.Load() }
 
-// Doubts is [replica.Config.Doubted].
-func (q *Inquiry) Doubts(id base.RangeID) bool {
+// MaybeRolledBack is [replica.Config.MaybeRolledBack].
+func (q *Inquiry) MaybeRolledBack(id base.RangeID) bool {
 	heard := &q.tables
 	if id == base.MetaRange {
 		heard = &q.meta

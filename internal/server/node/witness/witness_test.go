@@ -31,16 +31,16 @@ func TestAnOldDiskIsDoubtedUntilAnOperatorAcceptsTheLoss(t *testing.T) {
 	})
 	start := func() *Inquiry {
 		q := New(t.Context(), cfg)
-		must.Equal(t, "doubted before any node has answered", q.Doubts(2), true)
+		must.Equal(t, "doubted before any node has answered", q.MaybeRolledBack(2), true)
 		q.Hear(nil)
 		q.tables.Store(true)
 		return q
 	}
 
 	q := start()
-	must.Equal(t, "gone back, and doubted after all have answered", []bool{q.WentBack(), q.Doubts(2)}, []bool{true, true})
+	must.Equal(t, "gone back, and doubted after all have answered", []bool{q.WentBack(), q.MaybeRolledBack(2)}, []bool{true, true})
 	must.Equal(t, "whether there is a loss to accept, twice", []bool{q.acceptLoss(), q.acceptLoss()}, []bool{true, false})
-	must.Equal(t, "doubted until its waiver is made", q.Doubts(2), true)
+	must.Equal(t, "doubted until its waiver is made", q.MaybeRolledBack(2), true)
 	(&presumption{Inquiry: q}).waive(true)
-	must.Equal(t, "doubted after that, and after the next start", []bool{q.Doubts(2), start().Doubts(2)}, []bool{false, false})
+	must.Equal(t, "doubted after that, and after the next start", []bool{q.MaybeRolledBack(2), start().MaybeRolledBack(2)}, []bool{false, false})
 }

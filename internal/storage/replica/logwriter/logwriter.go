@@ -164,11 +164,11 @@ func (w *Writer[G]) Exclusively(f func()) error {
 	return w.await(done)
 }
 
-// RecordCommit durably raises a group's commit index, after the appends that are queued. It shares their sync.
-func (w *Writer[G]) RecordCommit(id base.RangeID, replica base.ReplicaID, index uint64) error {
+// RecordCommit durably raises a group's commit index, after the appends that are queued. It shares their sync, for which await waits.
+func (w *Writer[G]) RecordCommit(id base.RangeID, replica base.ReplicaID, index uint64) (await func() error) {
 	c := &commit{id, replica, index, make(chan struct{})}
 	w.jobs.Push(Job[G]{commit: c})
-	return w.await(c.done)
+	return func() error { return w.await(c.done) }
 }
 
 // addCommit adds to the writes. An earlier one of those may have changed the group's term or vote.

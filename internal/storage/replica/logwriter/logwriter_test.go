@@ -91,7 +91,7 @@ func TestACommitSharesAWriteAndKeepsTheVoteThatCameBeforeIt(t *testing.T) {
 		w, responses := notingWriter(t.Context(), t)
 		id, recorded := replicatest.Pair().ID, make(chan error)
 		w.Submit(appending(2), Job[follower]{Write: true, HardState: raftpb.HardState{Term: 2, Vote: 7, Commit: 1}})
-		go func() { recorded <- w.RecordCommit(id, follower{}.ID(), 2) }()
+		go func() { recorded <- w.RecordCommit(id, follower{}.ID(), 2)() }()
 		synctest.Wait()
 		w.Submit(Job[follower]{Write: true, Entries: []raftpb.Entry{{Index: 3, Term: 2}}})
 		go w.Run()

@@ -23,6 +23,8 @@ const (
 	mostReaders, mostRowsAhead = 8, 256
 	// A reader gives up after so many lookups in a row that were not slow.
 	mostQuickLoads = 2
+	// A row of largeRow bytes ends the reading ahead. Its lookup is slow without the disk, and each reader would hold several copies of it.
+	largeRow = 128 << 10
 )
 
 type readAhead struct {
@@ -59,7 +61,7 @@ func (s *Store) EndReadingAhead() {
 func (s *Store) load(key string) ([]byte, error) {
 	began := time.Now()
 	value, err := s.Load(key)
-	slow := err == nil && time.Since(began) >= slowLoad
+	slow := err == nil && len(value) < largeRow && time.Since(began) >= slowLoad
 	if slow && s.ahead.lastWasSlow { // one alone is often the tail of a quick disk, or a wait for the core
 		s.readAheadOf(key)
 	}
@@ -94,7 +96,10 @@ func (s *Store) warm(keys []string) {
 			continue
 		}
 		began := time.Now()
-		_, _ = s.Load(keys[i]) // the command will meet any bad block itself
+		value, _ := s.Load(keys[i]) // the command will meet any bad block itself
+		if len(value) >= largeRow {
+			return
+		}
 		quick++
 		if time.Since(began) >= slowLoad {
 			quick = 0

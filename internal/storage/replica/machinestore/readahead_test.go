@@ -55,14 +55,16 @@ func (keyLists) RowsOf(command []byte) []string { return strings.Fields(string(c
 func coldKey(row int) string { return fmt.Sprintf("%s%04d", statemachine.RowSpace, row) }
 
 // coldStore has rows that each take a block, and are too long for the row cache. Each value begins with its key.
-func coldStore(t *testing.T, rows int) *Store {
+func coldStore(t *testing.T, rows int) *Store { return coldStoreOf(t, rows, 36_400) }
+
+func coldStoreOf(t *testing.T, rows, width int) *Store {
 	db := must.Get(store.Open(store.Config{
 		FS: coldDisk{vfs.NewMem(), new(sync.Map)}, Dir: "/store", CacheBytes: 64 << 20, Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
 	}))
 	t.Cleanup(func() { must.Do(db.Close()) })
 	b := db.NewBuffer()
 	for row := range rows {
-		b.Set(coldKey(row), []byte(coldKey(row)+strings.Repeat(rand.Text(), 1400)))
+		b.Set(coldKey(row), []byte(coldKey(row)+strings.Repeat(rand.Text(), width/len(rand.Text()))))
 	}
 	b.Commit()
 	db.Flush()
@@ -126,6 +128,21 @@ func TestARowThatWasReadAheadIsNotServedOnceItHasChanged(t *testing.T) {
 			model[key] = strings.Repeat(rand.Text(), 1400)
 			s.Set(key, []byte(model[key]))
 			s.Commit()
+		})
+	})
+}
+
+func TestLargeRowsAreNotReadAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rows = 12
+		s := coldStoreOf(t, rows, 2*largeRow)
+		var keys []string
+		for i := range rows {
+			keys = append(keys, coldKey(i))
+		}
+		applyKeys(s, keyLists{}, keys, rows, func(key string) {
+			must.Equal(t, "the row", string(s.Get(key)[:len(key)]), key)
+			must.Equal(t, "the rows that were listed for readers", len(s.ahead.keys), 0)
 		})
 	})
 }

@@ -123,8 +123,8 @@ func (m *mending) lineageOf(views []*view, guesses map[string][]byte) lineage {
 // isUnchanged reports whether all that an excerpt lacks is as it was in the replica's own view.
 func (l lineage) isUnchanged(e peerview.Excerpt) bool {
 	return l.unbroken && !slices.ContainsFunc(l.sinceOwn, func(t statemachine.Trace) bool {
-		return slices.ContainsFunc(slices.Collect(maps.Keys(e.Unknown)), t.Doubts) ||
-			slices.ContainsFunc(e.Holes, func(hole statemachine.Interval) bool { _, known := t.Doubted(hole); return !known })
+		return slices.ContainsFunc(slices.Collect(maps.Keys(e.Unknown)), t.IsTainted) ||
+			slices.ContainsFunc(e.Holes, func(hole statemachine.Interval) bool { _, known := t.TaintedIn(hole); return !known })
 	})
 }
 

@@ -78,14 +78,14 @@ func newTraced(before source) *traced {
 }
 
 func (s *traced) get(key string) ([]byte, bool) {
-	if s.trace.Doubts(key) {
+	if s.trace.IsTainted(key) {
 		return nil, false
 	}
 	return s.stored(key)
 }
 
 func (s *traced) read(in statemachine.Interval) peerview.Excerpt {
-	doubted, known := s.trace.Doubted(in)
+	tainted, known := s.trace.TaintedIn(in)
 	if !known {
 		return nothing{}.read(in)
 	}
@@ -101,14 +101,14 @@ func (s *traced) read(in statemachine.Interval) peerview.Excerpt {
 			delete(e.Unknown, key)
 		}
 	}
-	for _, key := range doubted {
+	for _, key := range tainted {
 		e.Unknown[key] = true
 		delete(e.Known, key)
 	}
 	return e
 }
 
-// stored is get without the trace's doubts.
+// stored is get without the trace's taints.
 func (s *traced) stored(key string) ([]byte, bool) {
 	if value, written := s.written[key]; written || covers(s.cleared, key) {
 		return value, true

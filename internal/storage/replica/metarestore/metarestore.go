@@ -90,7 +90,7 @@ func readFiles(db *store.Store, in statemachine.Interval) (readable map[string][
 		for i, key := range page.Keys {
 			readable[key] = page.Values[i]
 		}
-		in.Start, hidden = page.Next, append(hidden, page.Doubtful...)
+		in.Start, hidden = page.Next, append(hidden, page.Tainted...)
 	}
 	return readable, statemachine.Union(hidden)
 }

@@ -2,17 +2,18 @@ package observer
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrytide/tidemark/internal/system/threads"
 )
 
 // A node's observers take turns to apply. When dozens did so at once, they queued for the locks of the store's cache, and the scans
 // for partners queued with them. An observer that a scan is waiting for needs no turn. See journal/observing-effects.md.
 
 // allTurns is twice the cores, since some may be waiting for the disk.
-func allTurns() int64 { return 2 * int64(runtime.GOMAXPROCS(0)) }
+func allTurns() int64 { return 2 * int64(threads.Cores()) }
 
 // turnsWhileYielding is how many of those an observer takes while partners wait, which leaves the partners half of the cores.
 const turnsWhileYielding = 4

@@ -87,7 +87,7 @@ func (v *View) pageAround(start, end []byte) raftpb.Message {
 			add(keyAndPatch, key, patch)
 		}
 	}
-	for _, hole := range statemachine.Union(page.Doubtful) {
+	for _, hole := range statemachine.Union(page.Tainted) {
 		add(endsOfHole, hole.Start, []byte(hole.End))
 	}
 	answer.Context = []byte(page.Next)

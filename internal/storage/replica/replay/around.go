@@ -18,8 +18,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
-// mostDoubts bounds the intervals that a replay casts doubt on. Beyond that, each covers several records.
-const mostDoubts = 1024
+// mostTaints bounds the intervals that a replay taints. Beyond that, each covers several records.
+const mostTaints = 1024
 
 // Around applies the entries before an index, and does not stop at a bad block. The entries after that have been acknowledged like any others.
 // The rows that depend on what it cannot read are [Unsure].
@@ -103,12 +103,12 @@ func (d detour) run(strict *Result, rec record.Record, end uint64) *Result {
 		})
 		switch {
 		case err == nil:
-			for keys := range slices.Chunk(slices.Sorted(maps.Keys(m.unsure)), 1+len(m.unsure)/mostDoubts) {
-				m.doubts = append(m.doubts, statemachine.Interval{Start: keys[0], End: keys[len(keys)-1] + "\x00"})
+			for keys := range slices.Chunk(slices.Sorted(maps.Keys(m.unsure)), 1+len(m.unsure)/mostTaints) {
+				m.taints = append(m.taints, statemachine.Interval{Start: keys[0], End: keys[len(keys)-1] + "\x00"})
 			}
 			return m
 		case len(d.stops) == stops:
-			strict.doubts = []statemachine.Interval{record.WholeSpace(statemachine.RowSpace)}
+			strict.taints = []statemachine.Interval{record.WholeSpace(statemachine.RowSpace)}
 			return strict
 		}
 	}

@@ -25,7 +25,7 @@ type Unsure struct {
 // certainty is what a replica has in common with its [Result.Parts].
 type certainty struct {
 	unsure map[string][][]byte
-	doubts []statemachine.Interval // which cover those
+	taints []statemachine.Interval // which cover those
 	beyond []string                // those that are written in the log of a range whose split was skipped
 }
 
@@ -67,13 +67,13 @@ func (m *Result) Guessed(yield func(key string, versions [][]byte) bool) {
 	}
 }
 
-// Sift is [Result.Page] for a recovery. The unsure rows come apart from the page, whose doubts are only those of the bad blocks themselves.
+// Sift is [Result.Page] for a recovery. The unsure rows come apart from the page, whose taints are only those of the bad blocks themselves.
 // A row that a bad block may hide counts as unsure if the log names it.
 func (m *Result) Sift(in statemachine.Interval) (page store.Page, unsure []Unsure) {
 	all := m.unsaved.Page(in, wire.PageBytes)
 	all.Shadowed = m.unsaved.Shadowed(all)
 	keys, absent := m.unsureIn(in.Start, all)
-	page = store.Page{Doubtful: all.Doubtful, Deleted: slices.Sorted(slices.Values(append(absent, all.Deleted...))), Next: all.Next}
+	page = store.Page{Tainted: all.Tainted, Deleted: slices.Sorted(slices.Values(append(absent, all.Deleted...))), Next: all.Next}
 	room := wire.PageBytes
 	for _, key := range keys {
 		if room <= 0 {
@@ -104,7 +104,7 @@ func (m *Result) Sift(in statemachine.Interval) (page store.Page, unsure []Unsur
 func (m *Result) unsureIn(start string, page store.Page) (keys, absent []string) {
 	keys = m.unsaved.Shadowed(page.Deletions()) // a bad block may have written them again
 	keys = slices.AppendSeq(keys, maps.Keys(m.unsure))
-	for _, hidden := range statemachine.Union(slices.Clone(page.Doubtful)) {
+	for _, hidden := range statemachine.Union(slices.Clone(page.Tainted)) {
 		for key := range m.history.last {
 			if key < hidden.Start || key >= hidden.End || has(page.Deleted, key) || has(page.Keys, key) && !has(page.Shadowed, key) {
 				continue

@@ -82,7 +82,7 @@ func (s *guessingStore) Get(key string) []byte {
 func (s *guessingStore) survey() {
 	for in := record.WholeSpace(statemachine.MetaSpace); in.Start < in.End; {
 		page := s.Page(in, wire.PageBytes)
-		in.Start, s.hidden, s.readable = page.Next, append(s.hidden, page.Doubtful...), append(s.readable, page.Keys...)
+		in.Start, s.hidden, s.readable = page.Next, append(s.hidden, page.Tainted...), append(s.readable, page.Keys...)
 	}
 	s.hidden = statemachine.Union(s.hidden)
 }

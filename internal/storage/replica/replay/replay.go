@@ -63,10 +63,10 @@ type Result struct {
 // Page returns the first of the records in an interval. They are right only for as long as the replica does not run.
 func (m *Result) Page(in statemachine.Interval) store.Page {
 	page := m.unsaved.Page(in, wire.PageBytes)
-	for _, doubt := range m.doubts {
-		doubt = (statemachine.Interval{Start: max(doubt.Start, in.Start), End: min(doubt.End, page.Next)})
-		if doubt.Start < doubt.End {
-			page.Doubtful = append(page.Doubtful, doubt)
+	for _, taint := range m.taints {
+		taint = (statemachine.Interval{Start: max(taint.Start, in.Start), End: min(taint.End, page.Next)})
+		if taint.Start < taint.End {
+			page.Tainted = append(page.Tainted, taint)
 		}
 	}
 	return page

@@ -23,6 +23,9 @@ const (
 	keyFlag     = 1
 )
 
+// MarkPrefix tells followers' marks from the other messages in PostgreSQL's log.
+const MarkPrefix = "tidemark"
+
 // Change is what a statement did to one row.
 type Change struct {
 	Table *Table
@@ -47,6 +50,8 @@ type Piece struct {
 	Truncated []*Table
 	// Rows is the most keys that the changes write, and Bytes about the memory that they take.
 	Rows, Bytes int
+	// Mark is the text of a follower's mark, in a stream that has asked for those.
+	Mark string
 	// Gap, if it is set, ends the stream.
 	Gap *Gap
 }
@@ -76,15 +81,15 @@ type Decoder struct {
 	piece     Piece
 	open      bool
 	described uint32 // by the last message. Before a partition's first change, that is the partition, although the change names its root.
-	// unsure has the tables of which the transaction has written to a partition that it has itself attached. It may have emptied that again unseen.
-	unsure   []*Table
+	// unsure has the position up to which a table's rows are not believed. Only a partition's first change names it, so that holds for the whole table.
+	unsure   map[*Table]LSN
 	old, new [][]byte
 	slab     []byte
 }
 
 // NewDecoder returns a decoder for a new connection.
 func NewDecoder(tables []*Table) *Decoder {
-	d := &Decoder{tables: map[uint32]*Table{}, relations: map[uint32]*relation{}}
+	d := &Decoder{tables: map[uint32]*Table{}, relations: map[uint32]*relation{}, unsure: map[*Table]LSN{}}
 	for _, t := range tables {
 		d.tables[t.OID] = t
 	}
@@ -121,7 +126,6 @@ func (d *Decoder) take(data []byte) error {
 	switch m := message.(type) {
 	case *pglogrepl.BeginMessage:
 		d.piece, d.open = Piece{XID: m.Xid, Time: m.CommitTime, Reach: m.FinalLSN + 1}, true
-		d.unsure = nil
 	case *pglogrepl.CommitMessage:
 		d.piece.End, d.open, d.described = m.TransactionEndLSN, false, 0
 	case *pglogrepl.RelationMessage:
@@ -129,9 +133,15 @@ func (d *Decoder) take(data []byte) error {
 	case *pglogrepl.TruncateMessage:
 		d.described = 0
 		for _, oid := range m.RelationIDs {
-			if t := d.table(oid); t != nil {
+			if t := d.table(oid); t != nil && d.piece.Reach <= t.mayReturnUntil() {
+				return &Gap{t.Name, "has been truncated, and has got a partition with rows"}
+			} else if t != nil {
 				d.piece.Truncated = append(d.piece.Truncated, t)
 			}
+		}
+	case *pglogrepl.LogicalDecodingMessage:
+		if m.Transactional && m.Prefix == MarkPrefix {
+			d.piece.Mark = string(m.Content)
 		}
 	}
 	return nil
@@ -190,6 +200,14 @@ func (d *Decoder) change(m rowMessage) (err error) {
 	if m.kind == pglogrepl.MessageTypeUpdate && !hasOld {
 		c.Old = c.Key
 	}
+	d.add(c)
+	if c.Old != "" && c.Old != c.Key && d.piece.Reach <= t.mayReturnUntil() {
+		d.add(Change{Table: t, Key: c.Old})
+	}
+	return nil
+}
+
+func (d *Decoder) add(c Change) {
 	d.piece.Changes = append(d.piece.Changes, c)
 	d.piece.Rows++
 	if c.Old != "" && c.Key != "" && c.Old != c.Key {
@@ -199,19 +217,14 @@ func (d *Decoder) change(m rowMessage) (err error) {
 		d.piece.Bytes += unsentBytes
 	}
 	d.piece.Bytes += changeBytes + len(c.Row) + len(c.Key) + len(c.Old)
-	return nil
 }
 
 // checkPartition goes before a partition's first change since it was described.
 func (d *Decoder) checkPartition(t *Table, partition uint32) error {
-	switch arrival := t.Arrivals[partition]; {
-	case !slices.Contains(t.Partitions, partition):
+	if !slices.Contains(t.Partitions, partition) {
 		return &Gap{t.Name, "has had another partition for a while"}
-	case arrival.mayHaveLost(&d.piece):
-		return &Gap{t.Name, "has got a partition that may have been truncated or detached since"}
-	case slices.Contains(arrival.Attachers, d.piece.XID) && !slices.Contains(d.unsure, t):
-		d.unsure = append(d.unsure, t)
 	}
+	d.unsure[t] = max(d.unsure[t], t.Arrivals[partition].doubtAfter(&d.piece))
 	return checkIdentity(t, d.relations[partition].message)
 }
 
@@ -260,7 +273,7 @@ func (d *Decoder) convert(c *Change, r *relation, m *rowMessage, hasOld bool) (e
 		return &Gap{c.Table.Name, "has got a new label of an enum in its key"}
 	}
 	row, unfit := r.converter.AppendRow(d.slab, d.new)
-	if unfit == nil && doubted < 0 && !slices.Contains(d.unsure, c.Table) {
+	if unfit == nil && doubted < 0 && d.piece.Reach > d.unsure[c.Table] {
 		c.Row, c.Key, d.slab = slices.Clip(row), c.Table.KeyOf(row), row[len(row):]
 		return nil
 	}

@@ -39,13 +39,34 @@ type OldLabels struct {
 // Arrival describes a partition that was first seen at some position.
 type Arrival struct {
 	Seen      LSN
-	Rewritten bool     `json:",omitempty"`
+	Rewritten bool `json:",omitempty"`
+	// Moved says that it or a parent was attached by another transaction than made it, and so may have been attached before.
+	Moved     bool     `json:",omitempty"`
 	Attachers []uint32 `json:",omitempty"` // the transactions that last attached it and its parents
+	// Filled says that it has had rows, which have been read from PostgreSQL.
+	Filled bool `json:",omitempty"`
 }
 
-// mayHaveLost reports whether the partition may have been truncated or detached, unseen, after a transaction wrote to it.
-func (a Arrival) mayHaveLost(p *Piece) bool {
-	return p.Reach <= a.Seen && (a.Rewritten || slices.ContainsFunc(a.Attachers, func(xid uint32) bool { return int32(p.XID-xid) < 0 }))
+// doubtAfter returns the position up to which the stream's rows are not to be believed once a transaction has written to the partition,
+// since that may have been truncated or detached afterwards, unseen. A subtransaction's id is above its parent's.
+func (a Arrival) doubtAfter(p *Piece) LSN {
+	switch {
+	case a.Rewritten, a.Moved, slices.ContainsFunc(a.Attachers, func(xid uint32) bool { return int32(p.XID-xid) < 0 }):
+		return a.Seen
+	case slices.Contains(a.Attachers, p.XID):
+		return p.Reach
+	}
+	return 0
+}
+
+// mayReturnUntil returns the position up to which a key that the stream removes may have come back with a partition, of which it says nothing.
+func (h *History) mayReturnUntil() (until LSN) {
+	for _, a := range h.Arrivals {
+		if a.Filled {
+			until = max(until, a.Seen)
+		}
+	}
+	return until
 }
 
 // Table is one of the publication's tables.

@@ -52,7 +52,8 @@ type relationRow struct {
 	Filter                  string
 	Entries                 string // the rows of the catalog by which it is published
 	Named                   bool   // by the publication, and not only through its schema or a parent
-	Writer                  uint32
+	Toast                   uint32
+	SeesPartitions          bool // the role may read tableoid
 	LastColumn              int
 	Secured, SendsGenerated bool
 	Columns                 []columnRow
@@ -81,6 +82,7 @@ type holderRow struct {
 	IdentityKey   []string
 	IdentityGuard uint32
 	Rewritten     bool     // since it was made
+	Moved         bool     // it or a parent was attached by another transaction than made it
 	Attachers     []uint32 // the transactions that attached it and its parents
 	Defaulted     []string // columns that were added with a default, which older rows have without having been written
 }
@@ -103,8 +105,8 @@ SELECT json_build_object('OID', c.oid::int8, 'Schema', n.nspname, 'Name', c.reln
 		ARRAY(SELECT s.oid || ':' || d.xmin FROM pg_publication_namespace s JOIN pg_depend d ON d.refclassid = 'pg_namespace'::regclass AND d.refobjid = s.pnnspid
 			WHERE s.pnpubid = p.oid AND d.classid = 'pg_class'::regclass AND d.objid = ANY (line) ORDER BY 1),
 		ARRAY(SELECT xmin::text FROM pg_inherits WHERE inhrelid = ANY (line) AND c.relispartition ORDER BY inhrelid)),
-	'Named', EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid), 'Writer', c.xmin::text::int8,
-	'LastColumn', c.relnatts, 'Secured', row_security_active(c.oid), 'SendsGenerated', current_setting('server_version_num')::int >= 180000,
+	'Named', EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid), 'Toast', c.reltoastrelid::int8,
+	'SeesPartitions', has_column_privilege(c.oid, 'tableoid', 'SELECT'), 'LastColumn', c.relnatts, 'Secured', row_security_active(c.oid), 'SendsGenerated', current_setting('server_version_num')::int >= 180000,
 	'Columns', (SELECT json_agg(json_build_object('Name', attname, 'Number', attnum, 'Writer', xmin::text::int8, 'Type', atttypid::int8, 'Modifier', atttypmod, 'Generated', attgenerated <> '',
 			'Readable', has_column_privilege(c.oid, attnum, 'SELECT') AND has_schema_privilege(n.oid, 'USAGE'),
 			'Plain', EXISTS (SELECT FROM pg_collation l, pg_database d WHERE l.oid = attcollation AND d.datname = current_database()
@@ -119,6 +121,8 @@ SELECT json_build_object('OID', c.oid::int8, 'Schema', n.nspname, 'Name', c.reln
 			'IdentityKey', (SELECT names FROM keys WHERE indrelid = h.oid AND (h.relreplident = 'd' AND indisprimary OR h.relreplident = 'i' AND indisreplident)),
 			'IdentityGuard', (SELECT guard FROM keys WHERE indrelid = h.oid AND indisreplident), 'Rewritten', h.relfilenode <> h.oid,
 			'Attachers', ARRAY(SELECT xmin::text::int8 FROM pg_inherits WHERE inhrelid IN (SELECT pg_partition_ancestors(h.oid))),
+			'Moved', EXISTS (SELECT FROM pg_inherits i JOIN pg_attribute made ON attrelid = inhrelid AND attname = 'ctid'
+				WHERE inhrelid IN (SELECT pg_partition_ancestors(h.oid)) AND NOT i.xmin = made.xmin),
 			'Defaulted', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = h.oid AND atthasmissing)) ORDER BY h.oid <> c.oid, h.oid)
 		FROM pg_class h WHERE h.oid = ANY (c.oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid) WHERE isleaf))))
 FROM pg_publication p JOIN pg_publication_tables t USING (pubname) JOIN pg_namespace n ON n.nspname = t.schemaname

@@ -41,10 +41,12 @@ type query struct {
 func (t *Table) query() *query {
 	q := &query{table: t, from: "ONLY " + t.relation}
 	if t.Partitioned {
-		q.from = t.relation
+		// Another partition may be attached by now, and be gone by the next look.
+		known := strings.ReplaceAll(strings.Trim(fmt.Sprint(slices.Sorted(maps.Keys(t.holders))), "[]"), " ", ",")
+		q.from, q.conditions = t.relation, []string{"tableoid = ANY ('{" + known + "}'::oid[])"}
 	}
 	if t.filter != "" {
-		q.conditions = []string{"(" + t.filter + ")"}
+		q.conditions = append(q.conditions, "("+t.filter+")")
 	}
 	return q
 }
@@ -123,9 +125,10 @@ func (c *Conn) ReadSpan(ctx context.Context, t *Table, s Span, ordered bool, eac
 	return c.read(ctx, q, each)
 }
 
-// IsBlank reports whether a partition has never had a row, as far as its file shows.
+// IsBlank reports whether a partition has never had a row. A file gets shorter only if it is replaced, or by a vacuum, which counts its rows.
 func (c *Conn) IsBlank(ctx context.Context, partition uint32) (blank bool, _ error) {
-	err := c.conn.QueryRow(ctx, `SELECT coalesce(pg_relation_size($1::oid) = 0, false)`, partition).Scan(&blank)
+	const query = `SELECT EXISTS (SELECT FROM pg_class WHERE oid = $1::oid AND relfilenode = oid AND reltuples < 0 AND pg_relation_size(oid) = 0)`
+	err := c.conn.QueryRow(ctx, query, partition).Scan(&blank)
 	return blank, err
 }
 

@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	oldestVersion = 150000
+	// oldestVersion is the first that keeps to a publication's list of columns in the old tuple of an update or a delete.
+	oldestVersion = 150002
 	closeTimeout  = time.Second
 	// silenceLimit is how long the server may take over what needs no lock and reads no table.
 	silenceLimit = time.Minute
@@ -71,6 +72,9 @@ func IsBadText(err error) bool {
 	const notInRepertoire, untranslatable = "22021", "22P05"
 	return pgdial.HasCode(err, notInRepertoire, untranslatable)
 }
+
+// IsUnreadable reports whether a stream has failed at a row that it can never pass, as where its publication was gone for a while.
+func IsUnreadable(err error) bool { return IsBadText(err) || pgdial.HasCode(err, undefinedObject) }
 
 // Server says how to reach a database.
 type Server struct{ config *pgx.ConnConfig }
@@ -142,7 +146,7 @@ func (c *Conn) Check(ctx context.Context) error {
 	case err != nil:
 		return err
 	case version < oldestVersion:
-		return Unfit("this is PostgreSQL %d, and following needs 15 or later", version/10000)
+		return Unfit("this is PostgreSQL %d.%d, and following needs 15.2 or later", version/10000, version%10000)
 	case recovering:
 		return UnfitError{ErrStandby}
 	case level != "logical":
@@ -163,17 +167,24 @@ func namesStandby(list, application string) bool {
 
 // Mark returns a position that has every transaction which has been seen to commit, and the time after that.
 // The log is on the disk up to there, so that no crash takes back what has been read, and the stream is sure to pass it.
-func (c *Conn) Mark(ctx context.Context) (at LSN, now time.Time, _ error) {
+func (c *Conn) Mark(ctx context.Context, text string) (at LSN, now time.Time, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 	defer cancel()
-	err := c.conn.QueryRow(ctx, `SELECT pg_logical_emit_message(true, 'tidemark', ''::text)::text, clock_timestamp()`).Scan(&at, &now)
+	err := c.conn.QueryRow(ctx, `SELECT pg_logical_emit_message(true, $1, $2::text)::text, clock_timestamp()`, changes.MarkPrefix, text).Scan(&at, &now)
 	return at, now, err
 }
 
-// Started returns when the server was started.
-func (c *Conn) Started(ctx context.Context) (at time.Time, _ error) {
-	err := c.conn.QueryRow(ctx, `SELECT pg_postmaster_start_time()`).Scan(&at)
-	return at, err
+// Continues reports whether an earlier connection still reaches the same server, which has then neither restarted nor been put back since that was made.
+func (c *Conn) Continues(ctx context.Context, earlier *Conn) bool {
+	const query = `SELECT pg_postmaster_start_time()`
+	var started, same time.Time
+	if err := c.conn.QueryRow(ctx, query).Scan(&started); err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
+	defer cancel()
+	err := earlier.conn.QueryRow(ctx, query).Scan(&same)
+	return err == nil && same.Equal(started)
 }
 
 // Origin identifies a database and the history of its log.

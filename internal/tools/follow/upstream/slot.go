@@ -41,18 +41,16 @@ type Slot struct {
 	Lost bool
 	// Confirmed is the position before which it will never send a transaction again.
 	Confirmed LSN
-	// Restart is where it begins to read the log. The server writes the slot to its disk just after that has moved.
-	Restart LSN
 	// HeldBytes is how much of the log it keeps on the server's disk.
 	HeldBytes int64
 }
 
 // Slot describes a slot of this database.
 func (c *Conn) Slot(ctx context.Context, name string) (s Slot, _ error) {
-	const query = `SELECT true, wal_status = 'lost' OR restart_lsn IS NULL, coalesce(confirmed_flush_lsn, '0/0')::text, coalesce(restart_lsn, '0/0')::text,
+	const query = `SELECT true, wal_status = 'lost' OR restart_lsn IS NULL, coalesce(confirmed_flush_lsn, '0/0')::text,
 		coalesce(pg_current_wal_lsn() - restart_lsn, 0)::int8
 		FROM pg_replication_slots WHERE slot_name = $1 AND database = current_database() AND plugin = 'pgoutput'`
-	err := c.conn.QueryRow(ctx, query, name).Scan(&s.Exists, &s.Lost, &s.Confirmed, &s.Restart, &s.HeldBytes)
+	err := c.conn.QueryRow(ctx, query, name).Scan(&s.Exists, &s.Lost, &s.Confirmed, &s.HeldBytes)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return s, nil
 	}

@@ -19,6 +19,12 @@ import (
 
 const statusEvery = 500 * time.Millisecond
 
+// Option changes what a stream has.
+type Option string
+
+// WithMarks adds the marks, and so all other messages that programs have put in the log.
+const WithMarks Option = "messages 'true'"
+
 // Stream is the changes of a publication from some position on.
 type Stream struct {
 	conn      *pgconn.PgConn
@@ -29,12 +35,12 @@ type Stream struct {
 }
 
 // Stream takes a slot. If that has been confirmed beyond start, the server silently begins there, so check the slot afterwards.
-func (s *Server) Stream(ctx context.Context, slot, publication string, start LSN) (*Stream, error) {
+func (s *Server) Stream(ctx context.Context, slot, publication string, start LSN, options ...Option) (*Stream, error) {
 	conn, err := s.replicate(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return startStream(ctx, conn, slot, publication, start)
+	return startStream(ctx, conn, slot, publication, start, options...)
 }
 
 // Stream returns the changes after the snapshot, to which no more connections can then be made.
@@ -42,8 +48,11 @@ func (s *Snapshot) Stream(ctx context.Context, publication string) (*Stream, err
 	return startStream(ctx, s.conn, s.slot, publication, s.Position)
 }
 
-func startStream(ctx context.Context, conn *pgconn.PgConn, slot, publication string, start LSN) (*Stream, error) {
+func startStream(ctx context.Context, conn *pgconn.PgConn, slot, publication string, start LSN, options ...Option) (*Stream, error) {
 	arguments := []string{"proto_version '1'", "publication_names " + quoteText(pgx.Identifier{publication}.Sanitize())}
+	for _, option := range options {
+		arguments = append(arguments, string(option))
+	}
 	err := pglogrepl.StartReplication(ctx, conn, pgx.Identifier{slot}.Sanitize(), start, pglogrepl.StartReplicationOptions{Mode: pglogrepl.LogicalReplication, PluginArgs: arguments})
 	if err != nil {
 		closeConn(conn)

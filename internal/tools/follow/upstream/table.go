@@ -25,8 +25,6 @@ type Table struct {
 	Partitioned bool
 	// AlwaysLogged says that PostgreSQL would refuse to make it unlogged, as the publication names it.
 	AlwaysLogged bool
-	// Writer is the transaction that last altered, truncated or rewrote it.
-	Writer uint32
 	// Arrivals says how each partition came.
 	Arrivals map[uint32]changes.Arrival
 
@@ -51,6 +49,8 @@ type Shape struct {
 	LastColumn int
 	// Storage has an entry for each relation that holds rows. That changes when it is truncated, rewritten or attached, of which the stream says little or nothing.
 	Storage map[uint32]string
+	// Toast is its TOAST table, if it has one. ALTER TABLE replaces that whenever it rewrites the rows, as SET UNLOGGED does. TRUNCATE and VACUUM FULL keep it.
+	Toast uint32 `json:",omitempty"`
 }
 
 // ColumnShape identifies a column, and how its values are printed.
@@ -97,22 +97,25 @@ func (t *Table) Compile(history changes.History) *changes.Table {
 // newTable returns an error that completes a sentence about the table.
 func newTable(r relationRow, types map[uint32]typeRow, utf8 bool) (*Table, error) {
 	key, guard, err := r.key()
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	} else if r.Secured {
+	case r.Secured:
 		return nil, errors.New("has row security, which would hide rows from this role: give the role BYPASSRLS")
+	case r.Partitioned && !r.SeesPartitions:
+		return nil, errors.New("is partitioned, and this role may not tell its partitions' rows apart: GRANT SELECT (tableoid) on the table")
 	}
 	t := &Table{
 		OID: r.OID, Definition: schema.Definition{Name: r.Name, PrimaryKey: key}, relation: quoteName(r.Schema, r.Name), filter: r.Filter,
-		Partitioned: r.Partitioned, AlwaysLogged: r.Named, Writer: r.Writer, Arrivals: map[uint32]changes.Arrival{},
-		Shape:   Shape{Published: fmt.Sprint(r.OID, " ", r.Entries), OID: r.OID, Key: key, Guard: guard, LastColumn: r.LastColumn, Storage: map[uint32]string{}},
+		Partitioned: r.Partitioned, AlwaysLogged: r.Named, Arrivals: map[uint32]changes.Arrival{},
+		Shape:   Shape{Published: fmt.Sprint(r.OID, " ", r.Entries), OID: r.OID, Key: key, Guard: guard, LastColumn: r.LastColumn, Storage: map[uint32]string{}, Toast: r.Toast},
 		holders: map[uint32]string{}, order: make([]string, len(key)), operand: make([]string, len(key)),
 	}
 	for _, h := range r.Holders {
 		t.Defaulted = append(t.Defaulted, h.Defaulted...)
 		if !r.Partitioned || h.OID != r.OID {
 			t.Shape.Storage[h.OID], t.holders[h.OID] = h.Storage, quoteName(h.Schema, h.Name)
-			t.Arrivals[h.OID] = changes.Arrival{Rewritten: h.Rewritten, Attachers: h.Attachers}
+			t.Arrivals[h.OID] = changes.Arrival{Rewritten: h.Rewritten, Moved: h.Moved, Attachers: h.Attachers}
 		}
 	}
 	for _, c := range r.Columns {

@@ -146,6 +146,8 @@ func (t *Target) checkFit(ctx context.Context, tab *table, want mirror.Table) er
 	url := tab.folder.URL("")
 	if want.Schema == nil {
 		return errors.New("its export does not describe its columns")
+	} else if want.Table+"/" == deltalog.Folder {
+		return fmt.Errorf("%w: readers would take %s for another table's log, so name the other tables", mirror.ErrUnfit, url)
 	} else if _, err := deltalog.SchemaString(want.Schema.Columns, ""); err != nil {
 		return fmt.Errorf("%w: %w", mirror.ErrUnfit, err)
 	} else if err := tab.CheckWritable(); err != nil {
