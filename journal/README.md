@@ -12,6 +12,7 @@ The last column below says where an entry describes a mechanism that has since b
 | Release 0.2 | Commit `4dc95b4` |
 | Release 0.3 | Commit `3d4643c` |
 | Release 0.5 | Commit `027a84c0` |
+| Release 0.6 | Commit `05bb1002` |
 | The reference cluster | The machines of [the performance page](../docs/performance.md), with its table and load |
 | *Experiment* | A figure from a throwaway program that was written before the product. Commit `8f126ca` holds the code, raw results and methods, under `experiments/`. They ran on a 32-core KVM guest that other jobs shared, mostly once each, so gaps under about 30% mean little. |
 | The worker | A child process at idle priority that rendered and sent exports. It [has been removed](one-pace.md#what-went-and-what-each-was-worth). |

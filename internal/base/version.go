@@ -12,7 +12,7 @@ func (v Version) IsZero() bool { return v == 0 }
 const OldestVersion Version = 4
 
 // LatestVersion is the last that this release knows.
-const LatestVersion Version = 6
+const LatestVersion Version = 7
 
 // SecondObserversSince is the version from which a range may have a second observer.
 const SecondObserversSince Version = 6
