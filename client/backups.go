@@ -124,6 +124,16 @@ type RestoreRequest struct {
 	Shard *RestoreShard `json:"shard,omitempty"`
 	// DiscardWrites is as in [LoadRequest]. Without it, writes count from when the loads that are under way began.
 	DiscardWrites bool `json:"-"`
+	// Start, from an earlier answer, has writes count from then. It and Request need cluster version 7.
+	Start *RestoreStart `json:"start,omitempty"`
+	// Request is the same whenever this restore is run again, if ID may not be. For a table that came from a restore with the same ID or Request, writes count from then.
+	Request string `json:"request,omitempty"`
+}
+
+// RestoreStart is the instant of a request without tables. A client asks for one before it reads the backup, which may take long.
+type RestoreStart struct {
+	TS   Timestamp `json:"ts,string"`
+	Time int64     `json:"time,string"` // by the cluster's own clock
 }
 
 // RestoreShard names one of the clients that share a restore. Each sends its parts, and then calls [Client.FinishRestore].
@@ -139,6 +149,8 @@ type Restore struct {
 	Loads []RestoreLoad `json:"loads,omitempty"` // in the order of the request's tables
 	// NewCluster says that the cluster has never had a table. Only while that holds does it take [Settings].
 	NewCluster bool `json:"new_cluster"`
+	// Start answers a request without tables, from cluster version 7.
+	Start *RestoreStart `json:"start,omitempty"`
 
 	// DiscardWrites is as in [Load].
 	DiscardWrites bool `json:"-"`

@@ -621,6 +621,8 @@ paths:
                 drops: {$ref: "#/components/schemas/Drops"}
                 shard: {$ref: "#/components/schemas/RestoreShard"}
                 lease_s: {type: number, minimum: 1, default: 3600}
+                start: {$ref: "#/components/schemas/RestoreStart"}
+                request: {type: string, description: "The same whenever this restore is run again, if `id` may not be. From cluster version 7, a table that came from the same `id` or `request`, and has been written to since, gives 409 `table_written` unless writes may be discarded."}
       responses:
         "200":
           description: The restore.
@@ -633,6 +635,7 @@ paths:
                 properties:
                   id: {type: string}
                   new_cluster: {type: boolean, description: "Whether the cluster has never had a table."}
+                  start: {$ref: "#/components/schemas/RestoreStart"}
                   loads:
                     type: array
                     description: In the order of the tables, each with the definition that its rows must fit.
@@ -2129,6 +2132,12 @@ components:
         additionalProperties: false
         required: [table, column, id]
         properties: {table: {type: string}, column: {type: string}, id: {type: string}}
+    RestoreStart:
+      type: object
+      description: From cluster version 7, a request to begin a restore without tables is answered with its instant. A later request that gives it discards no write since then.
+      additionalProperties: false
+      required: [ts, time]
+      properties: {ts: {type: string}, time: {type: string}}
     RestoreShard:
       type: object
       description: >-

@@ -78,7 +78,8 @@ func (l *Leader) settleSource(ctx context.Context, name string) (meta.Result, er
 			}
 		}
 	})
-	switch raised, err := l.raiseFloor(ctx, tables); {
+	_, raised, err := l.raiseFloor(ctx, tables)
+	switch {
 	case err != nil || raised:
 		return meta.Result{}, err
 	default:

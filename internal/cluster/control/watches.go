@@ -25,24 +25,34 @@ func (l *Leader) beginLoads(ctx context.Context, c *meta.Command) (meta.Result, 
 	}
 	var tables []base.TableID
 	l.inspect(func(m *meta.Machine) { tables = m.Catalog.WatchedBy(loads) })
-	raised, err := l.raiseFloor(ctx, tables)
-	if err == nil && !raised {
-		result = meta.Result{Err: base.Errorf(base.Unavailable, "a range of a table that is to be replaced does not answer, so its writes cannot be watched: "+
-			"try again when it is back, or pass --discard-writes (discard_writes=true)")}
+	latest, raised, err := l.raiseFloor(ctx, tables)
+	if err != nil {
+		return result, err
+	} else if !raised {
+		return meta.Result{Err: base.Errorf(base.Unavailable, "a range of a table that is to be replaced does not answer, so its writes cannot be watched: "+
+			"try again when it is back, or pass --discard-writes (discard_writes=true)")}, nil
 	}
-	return result, err
+	l.inspect(func(m *meta.Machine) {
+		if refusal := m.Catalog.VetEarlierWrites(loads, latest); refusal != nil {
+			result = meta.Result{Err: refusal}
+		}
+	})
+	return result, nil
 }
 
-// raiseFloor reports whether the ranges of some tables have finished or barred every attempt that may not know of the revocations so far.
-func (l *Leader) raiseFloor(ctx context.Context, tables []base.TableID) (bool, error) {
+// raiseFloor reports whether the ranges of some tables have finished or barred every attempt that may not know of the revocations so far. latest is as in [txn.RaiseFloor].
+func (l *Leader) raiseFloor(ctx context.Context, tables []base.TableID) (latest map[base.TableID]base.Timestamp, raised bool, _ error) {
 	if len(tables) == 0 {
-		return true, nil
+		return nil, true, nil
 	}
 	ts, err := l.issue(ctx, 1) // whoever gets a later one hears of them with it
 	if err != nil {
-		return false, err
+		return nil, false, err
+	} else if l.outageIn(tables) != nil {
+		return nil, false, nil
 	}
 	limited, cancel := context.WithTimeout(ctx, floorTime)
 	defer cancel()
-	return l.outageIn(tables) == nil && txn.RaiseFloor(limited, l.inWaves(l.Cluster), ts, tables) == nil, nil
+	latest, err = txn.RaiseFloor(limited, l.inWaves(l.Cluster), ts, tables)
+	return latest, err == nil, nil
 }

@@ -110,6 +110,8 @@ type Table struct {
 	Until base.Time `msg:",omitempty"`
 	// Evolution is nil until its columns change.
 	Evolution *Evolution `msg:"Lineage,omitempty"`
+	// RestoredBy is set if a restore made it.
+	RestoredBy *Restorer `msg:",omitempty" since:"7"`
 }
 
 // Role is what an API key may do.

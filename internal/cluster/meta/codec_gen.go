@@ -1030,8 +1030,8 @@ func (z *BeginLoad) Msgsize() (s int) {
 func (z *BeginRestore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Drops == nil {
 		zb0001Len--
@@ -1044,6 +1044,14 @@ func (z *BeginRestore) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.DiscardWrites == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Request == "" {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
+	if z.Start == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1138,6 +1146,34 @@ func (z *BeginRestore) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "DiscardWrites"
 			o = append(o, 0xad, 0x44, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64, 0x57, 0x72, 0x69, 0x74, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.DiscardWrites)
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Request"
+			o = append(o, 0xa7, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74)
+			o = msgp.AppendString(o, z.Request)
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Start"
+			o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+			if z.Start == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "TS"
+				o = append(o, 0x82, 0xa2, 0x54, 0x53)
+				o, err = z.Start.TS.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Start", "TS")
+					return
+				}
+				// string "Time"
+				o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+				o, err = z.Start.Time.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Start", "Time")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -1382,6 +1418,58 @@ func (z *BeginRestore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiscardWrites")
 				return
 			}
+		case "Request":
+			z.Request, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Request")
+				return
+			}
+		case "Start":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Start = nil
+			} else {
+				if z.Start == nil {
+					z.Start = new(RestoreStart)
+				}
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Start")
+					return
+				}
+				for zb0009 > 0 {
+					zb0009--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Start")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "TS":
+						bts, err = z.Start.TS.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Start", "TS")
+							return
+						}
+					case "Time":
+						bts, err = z.Start.Time.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Start", "Time")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Start")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1415,7 +1503,12 @@ func (z *BeginRestore) Msgsize() (s int) {
 	} else {
 		s += 1 + 2 + msgp.IntSize + 2 + msgp.IntSize + 8 + msgp.IntSize
 	}
-	s += 14 + msgp.BoolSize
+	s += 14 + msgp.BoolSize + 8 + msgp.StringPrefixSize + len(z.Request) + 6
+	if z.Start == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 3 + z.Start.TS.Msgsize() + 5 + z.Start.Time.Msgsize()
+	}
 	return
 }
 
@@ -10510,8 +10603,8 @@ func (z *GuessedOrigin) Msgsize() (s int) {
 func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Missed == nil {
 		zb0001Len--
@@ -10611,6 +10704,13 @@ func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "DiscardWrites"
 			o = append(o, 0xad, 0x44, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64, 0x57, 0x72, 0x69, 0x74, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.DiscardWrites)
+		}
+		// string "Since"
+		o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+		o, err = z.Since.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
 		}
 	}
 	return
@@ -10744,6 +10844,12 @@ func (z *HiddenTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiscardWrites")
 				return
 			}
+		case "Since":
+			bts, err = z.Since.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Since")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10766,7 +10872,7 @@ func (z *HiddenTable) Msgsize() (s int) {
 	for za0002 := range z.Revived {
 		s += msgp.StringPrefixSize + len(z.Revived[za0002])
 	}
-	s += 9 + msgp.Uint64Size + 8 + z.Watched.Msgsize() + 14 + msgp.BoolSize
+	s += 9 + msgp.Uint64Size + 8 + z.Watched.Msgsize() + 14 + msgp.BoolSize + 6 + z.Since.Msgsize()
 	return
 }
 
@@ -15760,11 +15866,145 @@ func (z RestoreID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RestoreStart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "TS"
+	o = append(o, 0x82, 0xa2, 0x54, 0x53)
+	o, err = z.TS.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TS")
+		return
+	}
+	// string "Time"
+	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+	o, err = z.Time.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestoreStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "TS":
+			bts, err = z.TS.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TS")
+				return
+			}
+		case "Time":
+			bts, err = z.Time.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RestoreStart) Msgsize() (s int) {
+	s = 1 + 3 + z.TS.Msgsize() + 5 + z.Time.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Restorer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "ID"
+	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, string(z.ID))
+	// string "Request"
+	o = append(o, 0xa7, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74)
+	o = msgp.AppendString(o, z.Request)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Restorer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ID")
+					return
+				}
+				z.ID = RestoreID(zb0002)
+			}
+		case "Request":
+			z.Request, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Request")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Restorer) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 8 + msgp.StringPrefixSize + len(z.Request)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Removed == false {
 		zb0001Len--
@@ -15841,6 +16081,10 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Moved == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.Start == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -16057,6 +16301,29 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Moved"
 			o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Moved)
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "Start"
+			o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+			if z.Start == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "TS"
+				o = append(o, 0x82, 0xa2, 0x54, 0x53)
+				o, err = z.Start.TS.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Start", "TS")
+					return
+				}
+				// string "Time"
+				o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+				o, err = z.Start.Time.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Start", "Time")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -16383,6 +16650,52 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Moved")
 				return
 			}
+		case "Start":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Start = nil
+			} else {
+				if z.Start == nil {
+					z.Start = new(RestoreStart)
+				}
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Start")
+					return
+				}
+				for zb0009 > 0 {
+					zb0009--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Start")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "TS":
+						bts, err = z.Start.TS.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Start", "TS")
+							return
+						}
+					case "Time":
+						bts, err = z.Start.Time.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Start", "Time")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Start")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16461,7 +16774,12 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += 1 + 11 + z.Altered.Definition.Msgsize() + 5 + msgp.StringPrefixSize + len(string(z.Altered.ETag))
 	}
-	s += 6 + msgp.BoolSize
+	s += 6 + msgp.BoolSize + 6
+	if z.Start == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 3 + z.Start.TS.Msgsize() + 5 + z.Start.Time.Msgsize()
+	}
 	return
 }
 
@@ -20137,12 +20455,16 @@ func (z *Successor) Msgsize() (s int) {
 func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Evolution == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.RestoredBy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -20202,6 +20524,21 @@ func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Evolution")
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "RestoredBy"
+			o = append(o, 0xaa, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64, 0x42, 0x79)
+			if z.RestoredBy == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "ID"
+				o = append(o, 0x82, 0xa2, 0x49, 0x44)
+				o = msgp.AppendString(o, string(z.RestoredBy.ID))
+				// string "Request"
+				o = append(o, 0xa7, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74)
+				o = msgp.AppendString(o, z.RestoredBy.Request)
 			}
 		}
 	}
@@ -20279,6 +20616,56 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "RestoredBy":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.RestoredBy = nil
+			} else {
+				if z.RestoredBy == nil {
+					z.RestoredBy = new(Restorer)
+				}
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RestoredBy")
+					return
+				}
+				for zb0002 > 0 {
+					zb0002--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RestoredBy")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "ID":
+						{
+							var zb0003 string
+							zb0003, bts, err = msgp.ReadStringBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "RestoredBy", "ID")
+								return
+							}
+							z.RestoredBy.ID = RestoreID(zb0003)
+						}
+					case "Request":
+						z.RestoredBy.Request, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RestoredBy", "Request")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RestoredBy")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -20298,6 +20685,12 @@ func (z *Table) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Evolution.Msgsize()
+	}
+	s += 11
+	if z.RestoredBy == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 3 + msgp.StringPrefixSize + len(string(z.RestoredBy.ID)) + 8 + msgp.StringPrefixSize + len(z.RestoredBy.Request)
 	}
 	return
 }

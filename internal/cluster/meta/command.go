@@ -223,6 +223,8 @@ type Result struct {
 	Altered *Altered `msg:",omitempty" since:"5"`
 	// Moved goes with an Err that a change of a source has caused, and that a new try may not meet.
 	Moved bool `msg:",omitempty" since:"6"`
+	// Start answers a [BeginRestore] without tables.
+	Start *RestoreStart `msg:",omitempty" since:"7"`
 }
 
 // Altered is a table as a change of its columns left it.

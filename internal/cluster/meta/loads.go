@@ -43,6 +43,8 @@ type HiddenTable struct {
 	Watched base.TableID `msg:",omitempty" since:"6"`
 	// DiscardWrites lets it take the name whatever the table has had.
 	DiscardWrites bool `msg:",omitempty" since:"6"`
+	// Since, unless it is zero, is a timestamp from before the watch. The watched table must have had no write after it.
+	Since base.Timestamp `msg:",omitempty" since:"7"`
 }
 
 // BeginLoad adds a hidden table. At least one of Create and Replace is set.
@@ -114,10 +116,11 @@ func (m *Machine) beginLoad(c *BeginLoad) Result {
 	return Result{Created: true, Load: l.ID}
 }
 
-// addLoad takes a load whose table has only its definition so far.
+// addLoad takes a load whose table has only its definition so far, and its restore's request.
 func (m *Machine) addLoad(l HiddenTable, ts base.Timestamp) {
-	l.Table = m.newTable(l.Table.Definition)
-	l.Table.Loaded = ts
+	table := m.newTable(l.Table.Definition)
+	table.Loaded, table.RestoredBy = ts, l.Table.RestoredBy
+	l.Table = table
 	m.Catalog.Loads = append(m.Catalog.Loads, l)
 	m.changed()
 }

@@ -32,6 +32,9 @@ type BeginRestore struct {
 	Shard *Shard `msg:",omitempty" since:"5"`
 	// DiscardWrites is as in [HiddenTable].
 	DiscardWrites bool `msg:",omitempty" since:"6"`
+	// Request is as in [Restorer].
+	Request string        `msg:",omitempty" since:"7"`
+	Start   *RestoreStart `msg:",omitempty" since:"7"`
 }
 
 // FinishRestore finishes some different loads, or none. If the cluster is still new, it takes the rest too.
@@ -62,11 +65,17 @@ func (m *Machine) beginRestore(c *BeginRestore) Result {
 		if m.Format >= DropsSince {
 			l.Unlisted = m.unlistedIn(c, drops, def.Name)
 		}
-		earlier := find(m.Catalog.Loads, func(e HiddenTable) bool { return e.Restore == c.ID && e.ID.Table() == def.Name })
+		earlier := find(m.Catalog.Loads, func(e HiddenTable) bool {
+			return e.ID.Table() == def.Name && (e.Restore == c.ID || c.isRepeatOf(e.Table.RestoredBy))
+		})
 		if m.watch(&l, earlier, c.DiscardWrites) {
 			watches = true
 		}
+		m.backdateWatch(&l, earlier, c)
 		result.Loads = append(result.Loads, l)
+	}
+	if m.Format >= RestoreStartsSince && len(c.Tables) == 0 {
+		result.Start = &RestoreStart{c.TS, m.Now}
 	}
 	result.NewCluster = m.takesSettingsWith(result.Loads)
 	wanted := index(result.Loads, func(l *HiddenTable) string { return l.ID.Table() })

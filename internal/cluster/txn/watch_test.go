@@ -19,7 +19,7 @@ func TestAOneRoundWriteThatMissedAWatchAsksForAVerdict(t *testing.T) {
 		if command.OnePhase != nil && !watching {
 			watching = true
 			c.ts++
-			must.Do(RaiseFloor(t.Context(), c, c.ts, []base.TableID{1}))
+			must.Get(RaiseFloor(t.Context(), c, c.ts, []base.TableID{1}))
 		}
 		return c.apply(command)
 	}

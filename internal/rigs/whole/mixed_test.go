@@ -25,6 +25,7 @@ type mixture struct {
 	table              modelTable
 	hasGrant           bool
 	halfRestored       bool
+	lastRestored       string // the backup
 	granted            []modelColumn
 	snapshots, backups []modelInstant
 	covered            map[string]time.Time // by the names of the instants of a continuous backup
@@ -264,6 +265,10 @@ func (m *mixture) restoreAs(shard client.Shard) {
 		m.backUp()
 	}
 	from, choice := m.backups[m.Rand.IntN(len(m.backups))], backup.Choice{Tables: []string{"beside", mixedTable}, Replace: true}
+	isRepeat := from.name == m.lastRestored
+	if shard.N == 0 {
+		m.lastRestored = from.name
+	}
 	if at, isRound := m.covered[from.name]; isRound {
 		from.name, choice.At = m.dir+"/continuous", at
 	}
@@ -277,7 +282,7 @@ func (m *mixture) restoreAs(shard client.Shard) {
 		err := m.untilSure(func() error { _, err := backup.Restore(m.ctx, m.job(from.name, shard), choice); return err })
 		m.wantCode("a restore of another column's values", err, client.ConditionFailed)
 	}
-	choice.ReviveColumns, choice.DiscardWrites = revives, m.halfRestored // other steps have come since the half
+	choice.ReviveColumns, choice.DiscardWrites = revives, m.halfRestored || isRepeat // other steps have come since
 	m.halfRestored = shard.N > 0
 	_, err := backup.Restore(m.ctx, m.job(from.name, shard), choice)
 	m.check(err)

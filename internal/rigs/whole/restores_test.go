@@ -1,11 +1,14 @@
 package whole
 
 import (
+	"context"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/tools/backup"
 )
 
 func TestARestoreThatIsRunAgainDoesWhatItIsAskedNow(t *testing.T) {
@@ -62,5 +65,70 @@ func TestTheLastShardOfARestoreNamesThoseWhoseWorkWasLost(t *testing.T) {
 		b.want(laterRow, b.rows+laterRow)
 		b.must(b.restore(ownTables, first))
 		b.want("", b.rows)
+	})
+}
+
+// backUpOneRound runs a continuous backup until it has covered the present.
+func (b *backedUp) backUpOneRound() {
+	ctx, stop := context.WithCancel(b.ctx)
+	defer stop()
+	b.must(backup.Continue(ctx, b.Job, backup.Pace{Every: time.Second, Keep: backup.DefaultKeep, Covered: func(backup.Round) { stop() }}))
+}
+
+func (b *backedUp) deleteContinuous() {
+	known, err := b.Client.Backups(b.ctx)
+	b.must(err)
+	b.must(b.Client.DeleteBackup(b.ctx, known.Backups[0].ID))
+}
+
+func TestARestoreDiscardsNothingThatIsDoneWhileItReadsTheBackup(t *testing.T) {
+	Run(t, Options{Storage: 1}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		b := c.toBackUp(t)
+		defer b.Client.Close()
+		b.backUpOneRound()
+		b.deleteContinuous()
+		b.must(os.Remove(b.Location + "/latest.json")) // so that the restore has something to say as it reads the journal
+		underWay, err := b.Client.BeginLoad(b.ctx, client.LoadRequest{Table: "notes", Replace: true})
+		b.must(err, b.Client.SendParts(b.ctx, underWay, []client.LoadPart{partOf("", "", "")}, nil))
+		for _, meanwhile := range []func(){func() { b.must(b.Client.FinishLoad(b.ctx, underWay)) }, b.writeLater} {
+			b.Notify = func(message string) {
+				if strings.Contains(message, "may have had later instants") {
+					meanwhile()
+				}
+			}
+			c.mustFail("a restore", b.restore(ownTables, client.Shard{}), "--discard-writes")
+			b.Notify = func(string) {}
+			c.mustFail("its next run", b.restore(ownTables, client.Shard{}), "--discard-writes")
+			loads, err := b.Client.Loads(b.ctx)
+			b.must(err, b.Client.AbandonLoad(b.ctx, loads[0].ID))
+		}
+		b.want(laterRow, laterRow)
+		b.must(b.restore(ownTables, client.Shard{}))
+		b.want("", b.rows)
+	})
+}
+
+func TestARestoreThatHasFinishedDiscardsNoWriteWhenItIsRunAgain(t *testing.T) {
+	Run(t, Options{Storage: 1}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		b := c.toBackUp(t)
+		defer b.Client.Close()
+		folder := b.Location
+		b.must(b.take("", client.Shard{}))
+		for location, goOn := range map[string]func(){folder: func() {}, folder + "-continuous": b.backUpOneRound} {
+			b.Location = location
+			goOn()
+			b.must(b.restore(ownTables, client.Shard{}), b.restore(ownTables, client.Shard{})) // the second has nothing to discard
+			goOn()
+			b.writeLater()
+			c.mustFail("another run", b.restore(ownTables, client.Shard{}), "restored from this backup already")
+			b.want(laterRow, b.rows+laterRow)
+			discarding := ownTables
+			discarding.DiscardWrites = true
+			b.must(b.restore(discarding, client.Shard{}))
+			b.want("", b.rows)
+		}
+		b.deleteContinuous()
 	})
 }

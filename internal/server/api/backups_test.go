@@ -14,8 +14,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
-func (f *fakeCluster) BeginRestore(_ context.Context, _ *meta.Origin, r meta.BeginRestore) ([]meta.HiddenTable, bool, error) {
-	return []meta.HiddenTable{{ID: fakeLoad, Table: meta.Table{Definition: r.Tables[0]}}}, true, nil
+func (f *fakeCluster) BeginRestore(_ context.Context, _ *meta.Origin, r meta.BeginRestore) (meta.Result, error) {
+	return meta.Result{Loads: []meta.HiddenTable{{ID: fakeLoad, Table: meta.Table{Definition: r.Tables[0]}}}, NewCluster: true}, nil
 }
 
 func (f *fakeCluster) FinishRestore(_ context.Context, _ *meta.Origin, r meta.FinishRestore) (bool, error) {

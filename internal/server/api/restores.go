@@ -27,8 +27,8 @@ const longestDroppedName = 1 << 10
 
 // Restores begins and finishes several loads at once.
 type Restores interface {
-	// BeginRestore returns a load for each table, and whether the cluster was new when the first of them began.
-	BeginRestore(ctx context.Context, o *meta.Origin, r meta.BeginRestore) (loads []meta.HiddenTable, newCluster bool, _ error)
+	// BeginRestore returns a load for each table, and whether the cluster is new.
+	BeginRestore(ctx context.Context, o *meta.Origin, r meta.BeginRestore) (meta.Result, error)
 	FinishRestore(ctx context.Context, o *meta.Origin, r meta.FinishRestore) (swapped bool, _ error)
 	// DropsAt returns the drops that a backup of a pinned instant must list.
 	DropsAt(ctx context.Context, instant base.Timestamp) (meta.Drops, error)
@@ -56,6 +56,9 @@ func (s *server) beginRestore(c *call) error {
 	if restore.DiscardWrites, err = c.discardsWrites(req.Replace); err != nil {
 		return err
 	}
+	if err := s.takeStart(c, req, &restore); err != nil {
+		return err
+	}
 	var names []string
 	for i, def := range req.Tables {
 		table, err := schema.Compile(def)
@@ -68,16 +71,40 @@ func (s *server) beginRestore(c *call) error {
 		return base.Errorf(base.BadRequest, `"tables" has a name twice`)
 	}
 	end := s.beginChange(c, "restore begun", "restore", req.ID, "tables", names, "replace", req.Replace, discardParameter, restore.DiscardWrites)
-	loads, newCluster, err := s.Cluster.BeginRestore(c.ctx(), c.origin(settingsOf(req, restore.DiscardWrites)...), restore)
+	begun, err := s.Cluster.BeginRestore(c.ctx(), c.origin(settingsOf(req, restore.DiscardWrites)...), restore)
 	if end(true, err) != nil {
 		return err
 	}
-	answer := client.Restore{ID: req.ID, NewCluster: newCluster}
-	for _, l := range loads {
+	answer := client.Restore{ID: req.ID, NewCluster: begun.NewCluster}
+	if begun.Start != nil {
+		answer.Start = &client.RestoreStart{TS: begun.Start.TS, Time: int64(begun.Start.Time)}
+	}
+	for _, l := range begun.Loads {
 		l.Lease = lease
 		answer.Loads = append(answer.Loads, client.RestoreLoad{Load: describeLoad(c.view, l), Definition: l.Table.Definition})
 	}
-	return s.replyLong(c, len(loads), func() any { return answer })
+	return s.replyLong(c, len(begun.Loads), func() any { return answer })
+}
+
+// takeStart gives a restore what shows the writes from before its watch.
+func (s *server) takeStart(c *call, req client.RestoreRequest, restore *meta.BeginRestore) error {
+	if req.Start == nil && req.Request == "" {
+		return nil
+	}
+	if err := s.refresh(c); err != nil {
+		return err
+	}
+	if c.view.ClusterVersion < meta.RestoreStartsSince {
+		return base.Errorf(base.BadRequest, `"start" and "request" need cluster version %d: finish the upgrade`, meta.RestoreStartsSince)
+	}
+	if req.Start != nil {
+		restore.Start = &meta.RestoreStart{TS: req.Start.TS, Time: base.Time(req.Start.Time)}
+	}
+	if req.Request == "" {
+		return nil
+	}
+	restore.Request = req.Request
+	return input.CheckName("restore's request", req.Request)
 }
 
 func (s *server) finishRestore(c *call) (err error) {

@@ -6,6 +6,7 @@ import (
 )
 
 // raiseFloor does for writes what a seal does, with no instant to keep. Once it has answered, every write here that has a lower timestamp has been applied.
+// It answers with the timestamp of the latest write.
 func (r *Range) raiseFloor(key base.Key, ts base.Timestamp) statemachine.Outcome {
 	r.state.LastSeal = max(r.state.LastSeal, ts)
 	barrier := r.state.Prepares
@@ -15,6 +16,6 @@ func (r *Range) raiseFloor(key base.Key, ts base.Timestamp) statemachine.Outcome
 				return Result{}, false
 			}
 		}
-		return Result{}, true
+		return Result{TS: r.state.HighestWrite}, true
 	})
 }

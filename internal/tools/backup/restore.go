@@ -13,8 +13,12 @@ import (
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// dropsSince is the first cluster version that takes a backup's dropped columns, and a restore's shard.
-const dropsSince = 5
+const (
+	// dropsSince is the first cluster version that takes a backup's dropped columns, and a restore's shard.
+	dropsSince = 5
+	// requestsSince is the first that remembers which request has restored a table.
+	requestsSince = 7
+)
 
 // Choice says what to restore.
 type Choice struct {
@@ -29,7 +33,7 @@ type Choice struct {
 	ReviveColumns bool
 	// NullMissing lets it erase the values of columns that the backup lacks.
 	NullMissing bool
-	// DiscardWrites lets it replace tables that have been written to since its first run began.
+	// DiscardWrites lets it replace tables that have been written to since its first run began, even if that one finished.
 	DiscardWrites bool
 }
 
@@ -55,6 +59,8 @@ type restoring struct {
 	backup   Manifest // with only the chosen tables
 	settings client.Settings
 	partial  bool // some tables were not chosen
+	start    *client.RestoreStart
+	request  string // unless it is empty, what another run of this command has in common with this one
 	restore  client.Restore
 	spans    []span // of all shards
 }
@@ -83,6 +89,9 @@ func (r *restoring) lease() time.Duration {
 }
 
 func (r *restoring) run(ctx context.Context) (finished bool, err error) {
+	if err := r.noteStart(ctx); err != nil {
+		return false, err
+	}
 	if err := r.open(ctx); err != nil {
 		return false, err
 	}
@@ -128,6 +137,16 @@ func (r *restoring) run(ctx context.Context) (finished bool, err error) {
 			"or end it with 'tidemark loads delete %s', stop the writers and begin anew", err, r.restore.Loads[0].Load.ID)
 	}
 	return err == nil, err
+}
+
+// noteStart comes before the backup is read, so that the writes which are made meanwhile count.
+func (r *restoring) noteStart(ctx context.Context) error {
+	if !r.Replace || r.DiscardWrites {
+		return nil
+	}
+	empty, err := r.Client.BeginRestore(ctx, client.RestoreRequest{ID: "start"})
+	r.start = empty.Start
+	return err
 }
 
 // leave follows a failure once the loads have begun. The cluster keeps the parts for the next run, unless they are in the way of its tables' exports.
@@ -189,6 +208,9 @@ func (r *restoring) begin(ctx context.Context) (err error) {
 		if r.backup.Drops == nil {
 			r.Notify("the backup is of an earlier release's command or cluster, and does not say which columns were dropped before it")
 		}
+	}
+	if status.ClusterVersion >= requestsSince || r.start != nil {
+		req.Start, req.Request = r.start, r.request
 	}
 	for _, t := range r.backup.Tables {
 		req.Tables = append(req.Tables, t.Definition)

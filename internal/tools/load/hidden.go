@@ -155,7 +155,7 @@ func (j *job) finish(ctx context.Context) error {
 			return fmt.Errorf("%v: %w", err, errMayBePending) //nolint:errorlint // as below
 		}
 	case settled != nil:
-		return fmt.Errorf("%v: %w", err, errUnsettled) //nolint:errorlint // its code says nothing any more
+		return fmt.Errorf("%v: %w: 'tidemark loads finish %s' settles that once the cluster answers, and loses no write", err, errUnsettled, load.ID) //nolint:errorlint // its code says nothing any more
 	}
 	return err
 }

@@ -155,7 +155,7 @@ func Load(ctx context.Context, cluster Cluster, table string, opts Options, file
 func (r *Report) outcome(err error) string {
 	const again = "It is safe to load the whole input again."
 	if errors.Is(err, errUnsettled) {
-		return "The table is either as it was or whole. " + again
+		return "The table is either as it was or whole. Another --replace would discard what has been written to it since."
 	}
 	if r.Rows == 0 && r.Uncertain == 0 {
 		return "Nothing was loaded."

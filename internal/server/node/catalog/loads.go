@@ -31,9 +31,8 @@ func (c *Client) AbandonLoad(ctx context.Context, o *meta.Origin, id meta.LoadID
 }
 
 // BeginRestore implements [api.Cluster].
-func (c *Client) BeginRestore(ctx context.Context, o *meta.Origin, r meta.BeginRestore) ([]meta.HiddenTable, bool, error) {
-	result, err := c.change(ctx, &control.Request{Command: &meta.Command{Origin: o, BeginRestore: &r}})
-	return result.Loads, result.NewCluster, err
+func (c *Client) BeginRestore(ctx context.Context, o *meta.Origin, r meta.BeginRestore) (meta.Result, error) {
+	return c.change(ctx, &control.Request{Command: &meta.Command{Origin: o, BeginRestore: &r}})
 }
 
 // FinishRestore implements [api.Cluster].
