@@ -10,6 +10,7 @@
 //
 // Invariants:
 //   - A row is taken for an instant's only if the log has no write to its key up to then, or the replica has it at its version, and only if all of a piece's rows then match the write path's totals.
+//   - Totals never show that a file is up to date, since changes can cancel in them. Each log begins with the file's own rows, or with a comparison of all versions.
 //   - A file never changes, and any may be removed at any time. So none is synced, and one that cannot be read, or has another mark, is removed.
 package standing
 

@@ -145,7 +145,7 @@ func TestFilesReplaceThoseThatTheyOverlapAndKeepToTheirLimit(t *testing.T) {
 func TestASurvey(t *testing.T) {
 	const rows = 10_000
 	p, over := planOf(where("tenant")), planOf(where("tenant"))
-	over.Over = true
+	over.Dormant, over.Over = true, true
 	whole, halves, changed := []base.Extent{extentOf(0, rows)}, []base.Extent{extentOf(0, rows/2), extentOf(rows/2, rows)}, []base.Extent{extentOf(0, rows)}
 	changed[0].Totals.In[base.CSV].Checksum++
 	type counts struct{ wanted, unlogged, bloated, expired int }
@@ -157,21 +157,23 @@ func TestASurvey(t *testing.T) {
 		untold           bool
 		counts
 	}{
-		"nothing has changed for days":    {plan: p, segments: halves, age: 100 * time.Hour},
-		"nor since a restart":             {plan: p, segments: halves, age: 100 * time.Hour, untold: true, counts: counts{unlogged: 1}},
-		"something has since a restart":   {plan: p, segments: changed, untold: true, counts: counts{unlogged: 1}},
-		"a few rows have changed":         {plan: p, segments: changed, written: rows / 5},
-		"many have":                       {plan: p, segments: changed, written: rows / 3, counts: counts{wanted: 1}},
-		"one has, over and over":          {plan: p, segments: changed, repeats: rows, counts: counts{bloated: 1}},
-		"most have, over and over":        {plan: p, segments: changed, written: rows, repeats: rows, counts: counts{wanted: 1}},
-		"one changed a while ago":         {plan: p, segments: changed, written: 1, age: 2 * time.Hour, counts: counts{wanted: 1}},
-		"one changed and changed back":    {plan: p, segments: whole, written: 1, age: 2 * time.Hour, counts: counts{wanted: 1}},
-		"one changed long ago":            {plan: p, segments: changed, written: 1, age: MaxAge + time.Hour, counts: counts{wanted: 1, expired: 1}},
-		"one has, and the night is over":  {plan: over, segments: changed, written: 1, counts: counts{wanted: 1, expired: 1}},
-		"none has, and the night is over": {plan: over, segments: whole},
-		"the range has split":             {plan: p, segments: halves[:1], untold: true, counts: counts{wanted: 1}},
-		"the range cannot be read":        {plan: p, age: MaxAge + time.Hour, untold: true, counts: counts{expired: 1}},
-		"a grant has other columns":       {plan: planOf(where("tenant", "id")), segments: whole, counts: counts{wanted: 1}},
+		"nothing has changed for days":     {plan: p, segments: halves, age: 100 * time.Hour},
+		"nor since a restart":              {plan: p, segments: halves, age: 100 * time.Hour, untold: true, counts: counts{unlogged: 1}},
+		"something has since a restart":    {plan: p, segments: changed, untold: true, counts: counts{unlogged: 1}},
+		"a few rows have changed":          {plan: p, segments: changed, written: rows / 5},
+		"many have":                        {plan: p, segments: changed, written: rows / 3, counts: counts{wanted: 1}},
+		"one has, over and over":           {plan: p, segments: changed, repeats: rows, counts: counts{bloated: 1}},
+		"most have, over and over":         {plan: p, segments: changed, written: rows, repeats: rows, counts: counts{wanted: 1}},
+		"one changed a while ago":          {plan: p, segments: changed, written: 1, age: 2 * time.Hour, counts: counts{wanted: 1}},
+		"one changed and changed back":     {plan: p, segments: whole, written: 1, age: 2 * time.Hour, counts: counts{wanted: 1}},
+		"one changed long ago":             {plan: p, segments: changed, written: 1, age: MaxAge + time.Hour, counts: counts{wanted: 1, expired: 1}},
+		"one has, and the night is over":   {plan: over, segments: changed, written: 1, counts: counts{wanted: 1, expired: 1}},
+		"none has, and the night is over":  {plan: over, segments: whole},
+		"none is known to, and it is over": {plan: over, segments: whole, untold: true, counts: counts{wanted: 1, expired: 1}},
+		"no log will say whether one has":  {plan: planOf(where("tenant", "id")), segments: whole, age: MaxAge + time.Hour, untold: true, counts: counts{wanted: 1, expired: 1}},
+		"the range has split":              {plan: p, segments: halves[:1], untold: true, counts: counts{wanted: 1}},
+		"the range cannot be read":         {plan: p, age: MaxAge + time.Hour, untold: true, counts: counts{expired: 1}},
+		"a grant has other columns":        {plan: planOf(where("tenant", "id")), segments: whole, counts: counts{wanted: 1}},
 	} {
 		s := open(t.TempDir())
 		must.Do(add(s, p, 0, rows))

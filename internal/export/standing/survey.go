@@ -79,8 +79,11 @@ func (by Surveyor) Survey(p *Plan, segments []base.Extent, files []*File, tells 
 		if first >= 0 && last >= first {
 			own = segments[first : last+1]
 		}
+		measured := !slices.ContainsFunc(p.Projections, func(wanted schema.Projection) bool { return !slices.Contains(f.Projections, wanted) })
+		// Equal totals do not show that a file is up to date. They only make it worth the scan for its next log, which will tell.
+		awaitsScan := own != nil && measured && !p.Dormant && layout.Sum(own) == f.Totals
 		lag := f.lag(tells)
-		if lag.since.IsZero() && !lag.logged && (own == nil || layout.Sum(own) != f.Totals) {
+		if lag.since.IsZero() && !lag.logged && !awaitsScan {
 			lag.since = f.Built
 		}
 		dirty, age := !lag.since.IsZero(), by.Now.Sub(lag.since).Abs()
@@ -88,7 +91,6 @@ func (by Surveyor) Survey(p *Plan, segments []base.Extent, files []*File, tells 
 			s.Expired = append(s.Expired, f)
 			continue
 		}
-		measured := !slices.ContainsFunc(p.Projections, func(wanted schema.Projection) bool { return !slices.Contains(f.Projections, wanted) })
 		fit := own != nil && measured && !lag.stale && (!dirty || age <= by.Patience)
 		for i := 0; fit && i < len(own); i++ {
 			sound[first+i] = true

@@ -15,7 +15,6 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
-	"github.com/quarrytide/tidemark/internal/export/layout"
 	"github.com/quarrytide/tidemark/internal/export/pace"
 	"github.com/quarrytide/tidemark/internal/export/render"
 	"github.com/quarrytide/tidemark/internal/export/sorted"
@@ -227,23 +226,21 @@ func (k *keeper) keepUp(ctx context.Context, job upkeep) (err error) {
 	return err
 }
 
-// follow begins a log, and calls read with the rows as they stand then, and their totals if those are known.
-func (s *Supplier) follow(job upkeep, log *standing.Log, read func(base.Totals, render.Rows) error) error {
-	return s.renderer.Current(job.plan.Table, job.Span, log, func(segments []base.Extent, rows render.Rows) error {
+// follow begins a log, and calls read with the rows as they stand then.
+func (s *Supplier) follow(job upkeep, log *standing.Log, read func(render.Rows) error) error {
+	return s.renderer.Current(job.plan.Table, job.Span, log, func(_ []base.Extent, rows render.Rows) error {
 		if !rows.Tells(log) {
 			return render.ErrNotHere
 		}
-		return read(layout.Sum(slices.DeleteFunc(segments, func(e base.Extent) bool { return !e.Span.Overlaps(job.Span) })), rows)
+		return read(rows)
 	})
 }
 
 // relog gives a file a new log, which begins with the differences that a scan finds.
+// It scans even if the totals are still the file's, since changes can cancel in those.
 func (s *Supplier) relog(ctx context.Context, job upkeep, log *standing.Log) error {
 	scanning := s.pacer.NewMeter(pace.Scanning)
-	err := s.follow(job, log, func(now base.Totals, rows render.Rows) error {
-		if now == job.Totals {
-			return nil
-		}
+	err := s.follow(job, log, func(rows render.Rows) error {
 		ledger, err := s.standing.Ledger(job.logOf, new(standing.Room))
 		if err != nil {
 			return err
@@ -276,7 +273,7 @@ func (k *keeper) build(ctx context.Context, job upkeep, log *standing.Log) error
 	defer spareBuilders.Put(builder)
 	builder.Begin(job.plan, job.Extent, asColumns)
 	building := s.pacer.NewMeter(pace.Standing)
-	err := s.follow(job, log, func(_ base.Totals, rows render.Rows) error {
+	err := s.follow(job, log, func(rows render.Rows) error {
 		room := int(s.fileSizes.bytes) + sorted.BatchBytes
 		return rows.Scan(job.Span, nil, func(version base.Timestamp, row schema.Row) error {
 			builder.Add(version, row)

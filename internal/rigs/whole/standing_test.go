@@ -18,14 +18,20 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/standing"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
+	"github.com/quarrytide/tidemark/internal/rigs/regular"
 	"github.com/quarrytide/tidemark/internal/server/node"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
 
 const tenants, tenantIDs = 5, 12_000
+
+var tenantedTable = client.Table{Name: "tenanted", PrimaryKey: []string{"id"}, Columns: []client.Column{
+	{Name: "memo", Type: "string"}, {Name: "id", Type: "int64"}, {Name: "tenant", Type: "int64"}, {Name: "spare", Type: "int64", Nullable: true},
+}}
 
 // tenanted is a table whose tenants have grants, and a model of its rows.
 type tenanted struct {
@@ -64,9 +70,7 @@ func runTenanted(t *testing.T, o Options, story func(*tenanted)) {
 			}
 			m.Restart()
 		}
-		c.check(s.admin.CreateTable(s.ctx, client.Table{Name: "tenanted", PrimaryKey: []string{"id"}, Columns: []client.Column{
-			{Name: "memo", Type: "string"}, {Name: "id", Type: "int64"}, {Name: "tenant", Type: "int64"}, {Name: "spare", Type: "int64", Nullable: true},
-		}}))
+		c.check(s.admin.CreateTable(s.ctx, tenantedTable))
 		s.write(tenantIDs)
 		for tenant := range 2 {
 			slice := tenantSlice(tenant)
@@ -91,9 +95,38 @@ func (s *tenanted) write(count int) {
 			}
 			row := tenantRow{s.Rand.IntN(1 + s.Rand.IntN(tenants)), fmt.Sprintf("%0*x", s.Rand.IntN(500), s.Rand.Uint64())}
 			s.rows[id] = row
-			ops = append(ops, client.Put("tenanted", fmt.Appendf(nil, `{"id":%d,"tenant":%d,"memo":%q}`, id, row.tenant, row.memo)))
+			ops = append(ops, client.Put("tenanted", row.text(id)))
 		}
 		must.Get(s.admin.Commit(s.ctx, ops...))
+	}
+}
+
+func (r tenantRow) text(id int) []byte {
+	return fmt.Appendf(nil, `{"id":%d,"tenant":%d,"memo":%q}`, id, r.tenant, r.memo)
+}
+
+// writeRun gives a run of consecutive ids one status. It returns a function that gives them another, with the same totals, so many times over.
+func (s *tenanted) writeRun() (change func(times int)) {
+	table, first, tenant := must.Get(schema.Compile(tenantedTable)), regular.Run*(1+s.Rand.IntN(tenantIDs/regular.Run-1)), s.Rand.IntN(2)
+	before, after := regular.Statuses(func(status string) (sum base.Totals) {
+		for id := first; id < first+regular.Run; id++ {
+			sum.Add(table.Measure(must.Get(table.ParseRow(nil, tenantRow{tenant, status}.text(id)))))
+		}
+		return sum
+	})
+	set := func(status string) {
+		var ops []client.Op
+		for id := first; id < first+regular.Run; id++ {
+			s.rows[id] = tenantRow{tenant, status}
+			ops = append(ops, client.Put("tenanted", s.rows[id].text(id)))
+		}
+		must.Get(s.admin.Commit(s.ctx, ops...))
+	}
+	set(before)
+	return func(times int) {
+		for range times {
+			set(after)
+		}
 	}
 }
 
@@ -253,6 +286,41 @@ func TestAStandingCopyCatchesUpWithWritesThatItWasNotToldOf(t *testing.T) {
 			s.Fatalf("%.0f bytes were built again after a restart", built)
 		}
 	})
+}
+
+// Each seed has other rows and runs, and loses the logs in another order.
+func TestAStandingCopyMissesNoChangeThatCancelsInItsTotals(t *testing.T) {
+	seeds := uint64(1)
+	if os.Getenv("TIDEMARK_LONG_TESTS") != "" {
+		seeds = 3
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			runTenanted(t, Options{Seed: seed, Storage: 1, Export: 1}, func(s *tenanted) {
+				for _, way := range s.Rand.Perm(3) {
+					change := s.writeRun()
+					time.Sleep(70 * time.Second) // the files are built again
+					switch m := s.Export[0]; way {
+					case 0:
+						s.Note("the node restarts after the change")
+						change(1)
+						m.Restart()
+					case 1:
+						s.Note("the node is down during the change")
+						m.Kill()
+						change(1)
+						m.Start()
+					default:
+						s.Note("the log is made again, since most of it repeats")
+						change(300)
+					}
+					s.AwaitWhole()
+					time.Sleep(10 * time.Second)
+					s.snapshot()(func() {})
+				}
+			})
+		})
+	}
 }
 
 func TestSlicesWaitForNoScanWhenAnExportNodeIsLost(t *testing.T) {
