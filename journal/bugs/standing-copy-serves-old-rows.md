@@ -24,5 +24,5 @@ No file was ever wrong: each has the rows and versions that it was built of. Wha
 **Cost.** After a restart, an export node scans the ranges that have not changed too, once, at the pace of other scans. A restart outside a schedule's six hours removes that table's files, which are built again before the next snapshot.
 
 **Tests.** `whole.TestAStandingCopyMissesNoChangeThatCancelsInItsTotals` and `standing.TestASurvey`. The first fails for each of its three seeds without the fix.
-The earlier random tests gave every row a random text, which never cancels. `regular.Statuses` now searches for two words that cancel over a run of 100 ids.
+The earlier random tests gave every row a random text, which never cancels. `checksumtest.Statuses` now searches for two words that cancel over a run of 100 ids.
 A first try added such a run to the test of storms, which still passed without the fix, in 3 seeds of 3. So the new test loses the log on purpose, in each of three ways.

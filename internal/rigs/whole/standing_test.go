@@ -20,9 +20,9 @@ import (
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/export/standing"
+	"github.com/quarrytide/tidemark/internal/format/checksumtest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
-	"github.com/quarrytide/tidemark/internal/rigs/regular"
 	"github.com/quarrytide/tidemark/internal/server/node"
 	"github.com/quarrytide/tidemark/internal/system/memory"
 )
@@ -107,16 +107,16 @@ func (r tenantRow) text(id int) []byte {
 
 // writeRun gives a run of consecutive ids one status. It returns a function that gives them another, with the same totals, so many times over.
 func (s *tenanted) writeRun() (change func(times int)) {
-	table, first, tenant := must.Get(schema.Compile(tenantedTable)), regular.Run*(1+s.Rand.IntN(tenantIDs/regular.Run-1)), s.Rand.IntN(2)
-	before, after := regular.Statuses(func(status string) (sum base.Totals) {
-		for id := first; id < first+regular.Run; id++ {
+	table, first, tenant := must.Get(schema.Compile(tenantedTable)), checksumtest.Run*(1+s.Rand.IntN(tenantIDs/checksumtest.Run-1)), s.Rand.IntN(2)
+	before, after := checksumtest.Statuses(func(status string) (sum base.Totals) {
+		for id := first; id < first+checksumtest.Run; id++ {
 			sum.Add(table.Measure(must.Get(table.ParseRow(nil, tenantRow{tenant, status}.text(id)))))
 		}
 		return sum
 	})
 	set := func(status string) {
 		var ops []client.Op
-		for id := first; id < first+regular.Run; id++ {
+		for id := first; id < first+checksumtest.Run; id++ {
 			s.rows[id] = tenantRow{tenant, status}
 			ops = append(ops, client.Put("tenanted", s.rows[id].text(id)))
 		}

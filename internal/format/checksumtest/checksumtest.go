@@ -1,6 +1,6 @@
-// Package regular gives tests the data that applications have and random rows lack: one status, set on a run of consecutive ids.
+// Package checksumtest gives tests the data that applications have and random rows lack: one status, set on a run of consecutive ids.
 // Such a change often cancels in a checksum, which is a sum of CRCs, so it finds code that takes equal totals for equal rows.
-package regular
+package checksumtest
 
 import "fmt"
 
