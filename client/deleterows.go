@@ -19,7 +19,7 @@ type DeleteRowsRequest struct {
 type RowsDeleted struct {
 	Matched int64 `json:"matched"` // rows that met the conditions when they were read
 	Deleted int64 `json:"deleted"`
-	// Busy counts the matching rows that are left, because other writes changed them at every try.
+	// Busy counts the matching rows that are left, because they were written after the deletion began.
 	Busy int64  `json:"busy"`
 	Done bool   `json:"done"`
 	Next string `json:"next,omitempty"`
@@ -28,7 +28,7 @@ type RowsDeleted struct {
 }
 
 // DeleteRows deletes the matching rows in many small transactions, at a pace that makes way for live traffic and ends no export.
-// It is not atomic. It spares a row that has stopped matching, and may miss one that begins to match meanwhile.
+// It is not atomic. It spares every row that is written after it has begun.
 // After an error it returns the counts so far, and may be called again.
 func (c *Client) DeleteRows(ctx context.Context, req DeleteRowsRequest) (sum RowsDeleted, _ error) {
 	for sum.Next = req.After; !sum.Done; req.After = sum.Next {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 // queue is a table that is appended to and purged, with some snapshots, and a model of each. Its writes have no idempotency keys, whose records would keep its ranges.
@@ -320,6 +321,25 @@ func (q *queue) putInRangesOfTheirOwn(ids ...int) {
 	q.splitAt(ids...)
 }
 
+func TestNoStepOfAPurgeThatComesAgainDeletesALaterWrite(t *testing.T) {
+	Run(t, Options{Storage: 3}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		q := newQueue(c)
+		defer q.close()
+		take := func(after string) (step client.RowsDeleted) {
+			body := fmt.Sprintf(`{"where":[{"column":"id","op":">=","value":0}],"after":%q}`, after)
+			c.check(c.Storage[0].Call(http.MethodPost, "/v1/tables/"+mixedTable+"/delete-rows", body, &step))
+			return step
+		}
+		q.put(1, 2, 3)
+		first := take("")
+		must.Equal(t, "the second step", take(first.Next), client.RowsDeleted{Matched: 3, Deleted: 3, Done: true})
+		q.put(1, 2, 3)
+		must.Equal(t, "what the first deletes when it comes again", take("").Deleted, int64(0))
+		must.Equal(t, "the second, when it does", take(first.Next), client.RowsDeleted{Matched: 3, Busy: 3, Done: true})
+	})
+}
+
 func TestAPurgeWaitsForAnExportWithABudget(t *testing.T) {
 	Run(t, Options{Storage: 3, Export: 1}, func(c *Cluster) {
 		c.Clients.Rest(true)
@@ -333,8 +353,10 @@ func TestAPurgeWaitsForAnExportWithABudget(t *testing.T) {
 		e, err := q.admin.CreateExport(q.ctx, client.ExportRequest{Table: mixedTable, StorageBudgetBytes: new(int64(8000))})
 		c.check(err)
 		var step client.RowsDeleted
-		body := `{"where":[{"column":"id","op":">=","value":0}]}`
-		c.check(c.Export[0].Call(http.MethodPost, "/v1/tables/"+mixedTable+"/delete-rows", body, &step))
+		for range 2 { // the first step deletes nothing
+			body := fmt.Sprintf(`{"where":[{"column":"id","op":">=","value":0}],"after":%q}`, step.Next)
+			c.check(c.Export[0].Call(http.MethodPost, "/v1/tables/"+mixedTable+"/delete-rows", body, &step))
+		}
 		waits := 0
 		done, err := q.admin.DeleteRows(q.ctx, client.DeleteRowsRequest{
 			Table: mixedTable, Where: []client.Condition{{Column: "id", Op: ">=", Value: []byte("0")}}, After: step.Next,

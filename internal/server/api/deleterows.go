@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/base64"
 	"math"
 	"net/http"
 	"slices"
@@ -58,20 +57,33 @@ func (s *server) deleteRows(c *call) error {
 	if step.Selection, err = t.Schema.Select(slice); err != nil {
 		return err
 	}
-	if step.Rest, err = restOfPurge(t.ID, req.After); err != nil {
+	cursor, err := purge.ParseCursor(t.ID, req.After)
+	if err != nil {
 		return err
+	}
+	step.Rest, step.Cutoff = base.Span{Start: cursor.Key, End: base.TableSpan(t.ID).End}, cursor.Cutoff
+	if step.Cutoff == 0 {
+		_, step.Cutoff, err = s.Cluster.ReadKeys(c.ctx(), nil, 0) // which only takes a timestamp
+		if err != nil {
+			return err
+		}
+	}
+	if cursor.Cutoff == 0 && c.view.ClusterVersion >= purge.CutoffsSince {
+		cursor.Cutoff = step.Cutoff
+		if !step.DryRun {
+			return c.reply(http.StatusOK, client.RowsDeleted{Next: cursor.String()})
+		}
 	}
 	room, err := table.roomFor(step)
 	if err != nil {
 		return err
 	}
 	step.Allowance = room.Allowance()
-	from := step.Rest.Start
 	err = step.Run(c.ctx())
 	if table.endAudit != nil {
 		_ = table.endAudit(step.Deleted > 0, unlessKnown(err), "rows", step.Deleted) // it returns the same error
 	}
-	if err != nil && step.Rest.Start <= from && step.Deleted == 0 { // otherwise the caller gets its counts, and the next step meets the error
+	if err != nil && step.Rest.Start <= cursor.Key && step.Deleted == 0 { // otherwise the caller gets its counts, and the next step meets the error
 		return err
 	}
 	if step.Blocked || step.Spent > step.Allowance/4 {
@@ -79,7 +91,7 @@ func (s *server) deleteRows(c *call) error {
 	}
 	answer := client.RowsDeleted{Matched: step.Matched, Deleted: step.Deleted, Busy: step.Busy, Done: step.Rest.Empty()}
 	if !answer.Done {
-		answer.Next = base64.RawURLEncoding.EncodeToString([]byte(step.Rest.Start))
+		answer.Next = purge.Cursor{Key: step.Rest.Start, Cutoff: cursor.Cutoff}.String()
 	}
 	if step.Blocked && step.Deleted == 0 {
 		answer.WaitingFor = room.Of
@@ -93,23 +105,6 @@ func unlessKnown(err error) error {
 		return nil
 	}
 	return err
-}
-
-// restOfPurge reads a cursor, which is a key. That names its table, so a purge does not go on in one that has taken the name.
-func restOfPurge(table base.TableID, cursor string) (base.Span, error) {
-	rest := base.TableSpan(table)
-	if cursor == "" {
-		return rest, nil
-	}
-	key, err := base64.RawURLEncoding.DecodeString(cursor)
-	switch {
-	case err != nil || len(key) < len(rest.Start):
-		return rest, base.Errorf(base.BadRequest, `"after" must be the "next" of the step before, not %.100q`, cursor)
-	case !rest.Contains(base.Key(key)):
-		return rest, base.Errorf(base.Conflict, `"after" is from another table, or this one has been replaced since: begin again without it`)
-	}
-	rest.Start = base.Key(key)
-	return rest, nil
 }
 
 // purgedTable implements [purge.Table] for one call.

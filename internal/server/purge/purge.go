@@ -2,7 +2,8 @@
 //
 // Invariants:
 //   - A row is deleted only if it meets the conditions when its transaction commits.
-//   - A step keeps nothing but a key, so any node can take the next, and any step can be taken again.
+//   - No version is deleted that is later than the purge's cutoff, so a step that comes late or again spares every later write.
+//   - A step keeps nothing but a [Cursor], so any node can take the next, and any step can be taken again.
 //   - A step adds no more to history than its allowance.
 package purge
 
@@ -22,8 +23,6 @@ const (
 	pageRows, pageBytes, txnRows = 256, 256 << 10, 32
 	// These are about a core's time, on all replicas together.
 	readCost, deleteCost = 3 * time.Microsecond, 60 * time.Microsecond
-	// mostTries is how often the deletion of one row may lose a race with other writes.
-	mostTries = 8
 )
 
 // Table is the rows as a step sees them.
@@ -40,13 +39,15 @@ type Step struct {
 	Table     Table
 	Selection *schema.Selection
 	DryRun    bool
+	// Cutoff is the latest version that it may delete.
+	Cutoff base.Timestamp
 	// Allowance bounds the NDJSON of the rows that it deletes, among those that are no later than Pinned.
 	Allowance int64
 	Pinned    base.Timestamp
 
 	// Rest is the keys that have yet to be looked at.
 	Rest base.Span
-	// Matched counts the rows that met the conditions. Busy counts those that are left since they changed at every try.
+	// Matched counts the rows that met the conditions. Busy counts those that are left since they were written after the cutoff.
 	Matched, Deleted, Busy int64
 	// Spent is how much of the allowance it has used, and Blocked says that the next row needs more than is left.
 	Spent   int64
@@ -90,7 +91,7 @@ func (s *Step) takePage(ctx context.Context, span base.Span) (cost time.Duration
 			next, rows, s.Blocked = rows[affordable].Key, rows[:affordable], true
 		}
 		for some := range slices.Chunk(rows, txnRows) {
-			if err := s.delete(ctx, some, mostTries); err != nil {
+			if err := s.delete(ctx, some); err != nil {
 				return 0, err
 			}
 			s.Table.Pace(ctx, time.Duration(len(some))*deleteCost) // the step ends only between pages
@@ -116,7 +117,7 @@ func (s *Step) matching(rows []ranges.Found) (matching []ranges.Found, _ error) 
 // afford spends the allowance on the first of some rows, and returns on how many.
 func (s *Step) afford(rows []ranges.Found) int {
 	for i, found := range rows {
-		if found.TS > s.Pinned {
+		if found.TS > min(s.Pinned, s.Cutoff) {
 			continue
 		}
 		bytes := s.Selection.Source().MeasureStored(found.Row).In[base.NDJSON].Bytes
@@ -128,40 +129,33 @@ func (s *Step) afford(rows []ranges.Found) int {
 	return len(rows)
 }
 
-// delete deletes rows at the versions that it was given. If one has changed, it reads them again, and goes on by halves with those that still match.
-func (s *Step) delete(ctx context.Context, rows []ranges.Found, tries int) error {
-	if len(rows) == 0 {
-		return nil
-	}
-	ops, keys := make([]txn.Op, len(rows)), make([]base.Key, len(rows))
-	for i := range rows {
-		ops[i], keys[i] = txn.Op{Kind: txn.Delete, Table: s.Selection.Source(), Key: rows[i].Key}, rows[i].Key
-		if !s.Selection.TestsOnly(nil) { // no write changes a key
-			ops[i].IfVersion = &rows[i].TS
+// delete deletes rows at the versions that it was given, but for those after the cutoff. If one has changed, it goes on with the others.
+func (s *Step) delete(ctx context.Context, rows []ranges.Found) error {
+	var ops []txn.Op
+	var keys []base.Key
+	for _, found := range rows {
+		if found.TS > s.Cutoff {
+			s.Busy++
+			continue
 		}
+		ops = append(ops, txn.Op{Kind: txn.Delete, Table: s.Selection.Source(), Key: found.Key, IfVersion: &found.TS})
+		keys = append(keys, found.Key)
 	}
-	switch err := s.Table.Commit(ctx, ops); {
-	case err == nil:
-		s.Deleted += int64(len(rows))
+	if len(ops) == 0 {
 		return nil
-	case base.CodeOf(err) != base.ConditionFailed:
+	}
+	err := s.Table.Commit(ctx, ops)
+	if err == nil {
+		s.Deleted += int64(len(ops))
+	}
+	if base.CodeOf(err) != base.ConditionFailed {
 		return err
-	case len(rows) == 1 && tries == 1:
-		s.Busy++
-		return nil
-	case len(rows) == 1:
-		tries--
 	}
-	for half := range slices.Chunk(keys, (len(keys)+1)/2) {
-		rows, err := s.reread(ctx, half)
-		if err == nil {
-			err = s.delete(ctx, rows, tries)
-		}
-		if err != nil {
-			return err
-		}
+	rows, err = s.reread(ctx, keys)
+	if err != nil {
+		return err
 	}
-	return nil
+	return s.delete(ctx, rows)
 }
 
 func (s *Step) reread(ctx context.Context, keys []base.Key) (rows []ranges.Found, _ error) {

@@ -81,7 +81,7 @@ func (t *memoryTable) Pace(context.Context, time.Duration) bool {
 
 func (t *memoryTable) stepWhere(column string, op schema.Operator, value int) *Step {
 	where := []schema.Condition{{Column: column, Op: op, Value: fmt.Append(nil, value)}}
-	return &Step{Table: t, Selection: must.Get(counters.Select(schema.Slice{Where: where})), Rest: base.TableSpan(1)}
+	return &Step{Table: t, Selection: must.Get(counters.Select(schema.Slice{Where: where})), Rest: base.TableSpan(1), Cutoff: t.now}
 }
 
 func TestStepsGoOnWhereTheLastEnded(t *testing.T) {
@@ -102,10 +102,7 @@ func TestARowThatHasStoppedMatchingIsSpared(t *testing.T) {
 	table := newMemoryTable()
 	table.beforeCommit = func() {
 		table.put(10, 7)
-		table.put(20, 0) // which changes at every try
-		if table.rows[keyOf(30)].TS == 31 {
-			table.put(30, 0) // which changes once
-		}
+		table.put(20, 0) // which still matches
 	}
 	step := table.stepWhere("n", "=", 0)
 	must.Do(step.Run(t.Context()))
@@ -113,12 +110,45 @@ func TestARowThatHasStoppedMatchingIsSpared(t *testing.T) {
 	must.Equal(t, "the rows 10, 20 and 30", []bool{table.rows[keyOf(10)].TS != 0, table.rows[keyOf(20)].TS != 0, table.rows[keyOf(30)].TS != 0}, []bool{true, true, false})
 }
 
-func TestAConditionOnTheKeyReadsNoOtherRowAndLosesNoRace(t *testing.T) {
+func TestAConditionOnTheKeyReadsNoOtherRow(t *testing.T) {
 	table := newMemoryTable()
-	table.beforeCommit = func() { table.put(99, 5) }
 	step := table.stepWhere("id", "<", 100)
 	must.Do(step.Run(t.Context()))
 	must.Equal(t, "deleted, read and left", []int{int(step.Deleted), table.read, len(table.rows)}, []int{100, 100, 900})
+}
+
+func TestAStepThatIsHeldUpSparesEveryLaterWrite(t *testing.T) {
+	for _, column := range []string{"id", "n"} {
+		for _, heldAtCommit := range []bool{false, true} {
+			table := newMemoryTable()
+			late, repeat := table.stepWhere(column, "<", 1000), table.stepWhere(column, "<", 1000)
+			redo := func() {
+				table.beforeCommit = func() {}
+				must.Do(repeat.Run(t.Context()))
+				for id := range 1000 {
+					table.put(id, 1)
+				}
+			}
+			table.beforeCommit = redo
+			if !heldAtCommit {
+				redo()
+			}
+			must.Do(late.Run(t.Context()))
+			must.Equal(t, "deleted by each, and left", []int64{repeat.Deleted, late.Deleted, int64(len(table.rows))}, []int64{1000, 0, 1000})
+		}
+	}
+}
+
+func FuzzCursor(f *testing.F) {
+	for _, seed := range []string{Cursor{keyOf(7), 42}.String(), Cursor{Key: keyOf(7)}.String(), "AAAAAQ.", "AAAAAQ.0", "AAAAAQ.-1", "AAAAYw.1", "."} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		c, err := ParseCursor(1, text)
+		if err == nil && (c.Key.Table() != 1 || text != "" && c.String() != text) {
+			t.Fatalf("%q gives %+v", text, c)
+		}
+	})
 }
 
 func TestAStepAddsNoMoreToHistoryThanItsAllowance(t *testing.T) {
@@ -126,6 +156,7 @@ func TestAStepAddsNoMoreToHistoryThanItsAllowance(t *testing.T) {
 	step := table.stepWhere("id", ">=", 100)
 	step.Pinned, step.Allowance = table.now, int64(10*len(`{"id":100,"n":0}`+"\n"))
 	table.put(100, 0) // which no instant sees
+	step.Cutoff = table.now
 	must.Do(step.Run(t.Context()))
 	must.Equal(t, "the step", []any{step.Deleted, step.Blocked, step.Rest.Start}, []any{int64(11), true, keyOf(111)})
 }

@@ -35,7 +35,7 @@ func newDeleteRowsCommand(flags *clientFlags) *cobra.Command {
 		Long: `Delete deletes every row that meets all of the conditions, in many small transactions.
 
 It is not atomic: readers and exports may see a part of it, and if it is stopped, what it has deleted stays deleted.
-It spares a row that has stopped matching, and can be run again. It makes way for live traffic,
+It spares every row that is written after it has begun, and can be run again. It makes way for live traffic,
 and waits if the rows that exports and snapshots still see would take half of any budget.`,
 		Example: `  tidemark rows delete entries --where 'day<2026-01-01' --dry-run
   tidemark rows delete entries --where 'day<2026-01-01' --where 'state=settled' --yes`,
@@ -76,7 +76,7 @@ and waits if the rows that exports and snapshots still see would take half of an
 		if err := printDone(cmd, flags, done, "deleted %s rows of %s", humanize.Comma(done.Deleted), args[0]); err != nil || done.Busy == 0 {
 			return err
 		}
-		return fmt.Errorf("%s matching rows are left, since other writes changed them at every try: run it again", humanize.Comma(done.Busy))
+		return fmt.Errorf("%s matching rows are left, since they were written after this began: run it again if they should go too", humanize.Comma(done.Busy))
 	})
 	return cmd
 }
