@@ -146,7 +146,7 @@ func (c *Client) do(ctx context.Context, call *call) ([]byte, error) {
 			err = retry.next(ctx, n, f)
 		}
 		if err == nil && call.tooLate() {
-			uncertain, err = true, fmt.Errorf("%w: %w", errTooLate, f.err)
+			uncertain, err = true, fmt.Errorf("%w: %w", ErrTooLate, f.err)
 		}
 		switch {
 		case err == nil:

@@ -14,7 +14,8 @@ import (
 // commitRepeatLimit is how long the first call repeats a commit. It leaves its caller a minute in which to settle it.
 const commitRepeatLimit = base.RepeatWindow - time.Minute
 
-var errTooLate = errors.New("a repeat so long after the first send could be applied twice")
+// ErrTooLate is part of the [UnknownOutcomeError] of a commit whose outcome the cluster may have forgotten. No repeat can settle it.
+var ErrTooLate = errors.New("a repeat so long after the first send could be applied twice")
 
 // openCommits has the transactions that calls are committing, and those whose outcomes they have left unknown.
 // None is forgotten until it is settled, since the next call would then be taken for the first.
@@ -31,6 +32,8 @@ type commitID struct {
 // openCommit is what the calls for one transaction know between them.
 type openCommit struct {
 	calls int // in progress; guarded by the mutex of openCommits
+	// shared is the time of day from which another process may have sent it. It is zero if none can have, or if that is not known.
+	shared time.Time
 
 	mu      sync.Mutex
 	flying  int           // attempts that have not ended
@@ -39,7 +42,7 @@ type openCommit struct {
 }
 
 // join makes a commit go on from the other calls for its transaction. leave takes the call's error, and returns the one to report.
-func (all *openCommits) join(commit *call) (leave func(error) error) {
+func (all *openCommits) join(commit *call, shared time.Time) (leave func(error) error) {
 	id := commitID{commit.idempotencyKey, xxhash.Sum64(commit.body)}
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -47,7 +50,7 @@ func (all *openCommits) join(commit *call) (leave func(error) error) {
 	if d != nil {
 		commit.repeatFor = base.RepeatWindow
 	} else {
-		d = new(openCommit)
+		d = &openCommit{shared: shared}
 		if all.open == nil {
 			all.open = map[commitID]*openCommit{}
 		}
@@ -75,6 +78,9 @@ func (call *call) tooLate() bool {
 	d := call.openCommit
 	if d == nil {
 		return false
+	}
+	if !d.shared.IsZero() && time.Since(d.shared).Abs() > base.RepeatWindow { // a time far ahead shows only that some clock is wrong
+		return true
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

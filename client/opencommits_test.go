@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -51,6 +52,31 @@ func TestACallThatSettlesACommitCountsFromItsFirstSend(t *testing.T) {
 	c.AgeCommit("k", 9*time.Minute+time.Second)
 	must.Equal(t, "a call that is in time", commit(t.Context(), 1), nil)
 	must.Equal(t, "the transactions that are remembered", c.OpenCommits(), 0)
+}
+
+func TestAnotherProcessDoesNotRepeatACommitThatMayBeForgotten(t *testing.T) {
+	fake.Simulate(t, func(t *testing.T) {
+		cluster := fake.New(t, 1)
+		var arrived atomic.Int32
+		onTransactions(cluster, func(_ int, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+			arrived.Add(1)
+			serve(w, r)
+		})
+		commit := func(stored string) error {
+			c := cluster.Client(t, client.Config{})
+			defer c.Close()
+			_, err := c.CommitWithKey(t.Context(), stored, client.Delete("ledger", key(1)))
+			return err
+		}
+		stored := client.NewIdempotencyKey()
+		must.Do(commit(stored))
+		time.Sleep(base.RepeatWindow - time.Second)
+		must.Do(commit(stored))
+		time.Sleep(2 * time.Second)
+		err := commit(stored)
+		must.Equal(t, "the late repeat, and what was sent", []any{client.CodeOf(err), errors.Is(err, client.ErrTooLate), arrived.Load()}, []any{client.OutcomeUnknown, true, int32(2)})
+		must.Do(commit("ORDER@7"))
+	})
 }
 
 func TestACallThatOverlapsTheFirstCountsFromItsFirstSend(t *testing.T) {

@@ -198,7 +198,7 @@ func (c *Client) attemptInTurn(ctx context.Context, n *node, call *call, retry *
 		return nil, unsent(n, "stopped answering while the transaction waited for it")
 	}
 	if call.tooLate() {
-		return nil, &failure{code: OutcomeUnknown, uncertain: true, err: errTooLate}
+		return nil, &failure{code: OutcomeUnknown, uncertain: true, err: ErrTooLate}
 	}
 	began, givenUp := time.Now(), len(call.unheard)
 	call.stalled = n.room.stalledSince(retry.since)

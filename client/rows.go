@@ -2,14 +2,12 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"net/http"
 	"strconv"
-	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
-	"golang.org/x/net/http/httpguts"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/stream"
@@ -103,19 +101,25 @@ func (c *Client) get(ctx context.Context, table string, key json.RawMessage) (Ro
 // Commit applies the operations atomically, at most once, and returns their timestamp.
 // After an error nothing was written, unless it is an [UnknownOutcomeError].
 func (c *Client) Commit(ctx context.Context, ops ...Op) (Timestamp, error) {
-	return c.CommitWithKey(ctx, NewIdempotencyKey(), ops...)
+	return c.commit(ctx, NewIdempotencyKey(), time.Time{}, ops) // no other process can have sent it
 }
 
-// CommitWithKey is [Client.Commit] with the caller's idempotency key. Repeated within ten minutes
-// with the same key and operations, it applies them at most once. An earlier unknown outcome
-// is settled only by success, [ConditionFailed] or [Overflow].
+// CommitWithKey is [Client.Commit] with the caller's idempotency key. Repeated with the same key and operations, it applies them at most once.
+// An earlier unknown outcome is settled only by success, [ConditionFailed] or [Overflow].
 //
-// While another call of this Client is committing the transaction, or has left it in doubt, the Client knows more. It sends no repeat
-// after those ten minutes, and every error that settles nothing is an [UnknownOutcomeError]. Give any other repeat a context that ends by then.
+// The cluster remembers an outcome for ten minutes. A key from [NewIdempotencyKey] that is older than that, by this machine's clock, is not sent,
+// and gives [ErrTooLate]. A key of the caller's own making tells no age, so only the Client that left it in doubt can refuse its late repeat.
+//
+// While another call of this Client is committing the transaction, or has left it in doubt, every error that settles nothing is an [UnknownOutcomeError].
 func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops ...Op) (Timestamp, error) {
 	if err := checkIdempotencyKey(idempotencyKey); err != nil {
 		return 0, err
 	}
+	return c.commit(ctx, idempotencyKey, madeAt(idempotencyKey), ops)
+}
+
+// commit makes a call for a transaction. shared is as in [openCommit].
+func (c *Client) commit(ctx context.Context, idempotencyKey string, shared time.Time, ops []Op) (Timestamp, error) {
 	body, err := encodeTransaction(ops)
 	if err != nil {
 		return 0, err
@@ -124,7 +128,7 @@ func (c *Client) CommitWithKey(ctx context.Context, idempotencyKey string, ops .
 	if !isFollowers(ctx) { // a frame has no place for its turn
 		commit.frame = stream.Frame{Kind: stream.Commit, Head: []byte(idempotencyKey), Body: body}
 	}
-	leave := c.openCommits.join(&commit)
+	leave := c.openCommits.join(&commit, shared)
 	leader, err := c.coordinate(ctx, &commit, ops)
 	if err != nil {
 		return 0, leave(err)
@@ -178,17 +182,6 @@ func (op Op) routingKey(table *routes) ([]byte, error) {
 		return table.schema.RoutingKey(op.Row)
 	}
 	return table.schema.RoutingKey(op.Key)
-}
-
-// NewIdempotencyKey returns a key that has never been used.
-func NewIdempotencyKey() string { return rand.Text() }
-
-// checkIdempotencyKey refuses what a node would take for no key. HTTP drops the blanks around a header's value.
-func checkIdempotencyKey(key string) error {
-	if strings.Trim(key, " \t") == "" || !httpguts.ValidHeaderFieldValue(key) {
-		return base.Errorf(BadRequest, "%q cannot be an idempotency key", key)
-	}
-	return nil
 }
 
 func timestampIn(object []byte, member string) (Timestamp, bool) {

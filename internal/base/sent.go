@@ -14,7 +14,7 @@ const (
 	SentHeader = "Tidemark-Sent"
 )
 
-// FirstSentHeader has the date of the first try of an admin's change, and is the same in every retry. A recovered meta group needs it.
+// FirstSentHeader has the date of the first try of a change, and is the same in every retry. It shows whether that try's outcome may have been forgotten.
 const FirstSentHeader = "Tidemark-First-Sent"
 
 // SettledHeader is "true" on a 413 that is recorded as its transaction's outcome. Any other 413 says nothing of an earlier copy.

@@ -11,6 +11,6 @@ Putting the time in the key would reach other processes, but would refuse a key 
 
 **Test.** `client.TestACallThatSettlesACommitCountsFromItsFirstSend`. We first wrote it on the simulated clock, which does not move the clock that counts suspensions.
 
-**What is left.** Another `Client` cannot know of the first call, so the manual tells its caller to set a deadline.
+**What is left.** Another `Client` cannot know of the first call, so the manual told its caller to set a deadline. [That was a bug too](late-retry-doubles.md).
 
 **Cost.** Up to 200,000 remembered keys after a long outage. That limit and the hour [were bugs too](client-forgets-doubt.md).

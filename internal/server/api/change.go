@@ -121,6 +121,15 @@ func (s *server) requireDate(c *call) error {
 		idempotencyHeader, s.exampleDate(c), base.TimeHeader)
 }
 
+// errForgotten refuses a transaction for which [call.outlastsOutcome] holds.
+var errForgotten = base.Errorf(base.PreconditionFailed, "the transaction was first sent over %.0f minutes ago, or before an outage, so its outcome may have been forgotten: "+
+	"no retry can settle it, so read its rows to see whether it committed", base.RepeatWindow.Minutes())
+
+// outlastsOutcome reports whether a transaction is a retry that was sent too long after its first try.
+func (c *call) outlastsOutcome() bool {
+	return c.change.idempotencyKey != "" && c.change.firstSent != 0 && c.change.sent.Sub(c.view.Era.TimeOf(c.change.firstSent)) > base.RepeatWindow
+}
+
 // date returns the present time as clients see it.
 func (s *server) date(v *meta.View) string { return v.Era.Date(s.Cluster.Now()).Header() }
 

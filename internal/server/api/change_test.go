@@ -53,6 +53,21 @@ func TestATransactionWithAnIDNeedsADate(t *testing.T) {
 	must.Equal(t, "what reached the cluster", n.cluster.takeLast(), nil)
 }
 
+func TestALateRetryOfATransactionIsOnlyLookedUp(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, smallTable)
+	retry := func(via *node, after time.Duration) response {
+		return via.do("POST", "/v1/txn", deleteOne, idempotencyHeader, "k", base.SentHeader, fakeNow.Header(), base.FirstSentHeader, fakeNow.Add(-after).Header())
+	}
+	late := base.RepeatWindow + time.Second
+	retry(n, late).want(200) // its outcome is still known
+	n.cluster.set(func() { n.cluster.refuses = func() {} })
+	for _, via := range []*node{n, n.behindAnExportNode(n.cluster)} {
+		retry(via, base.RepeatWindow).want(200)
+		retry(via, late).wantError(412, base.PreconditionFailed, "forgotten")
+	}
+}
+
 func TestADateInTheFutureIsRefusedOnEveryRoute(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, smallTable)

@@ -39,7 +39,7 @@ func (s *server) forward(c *call, path string) error {
 		body = bytes.Clone(body) // the transport may still be reading it when the buffer is reused
 		resp, err := s.Forward(ctx, func(ctx context.Context, baseURL string) *http.Request {
 			req, _ := http.NewRequestWithContext(ctx, http.MethodPost, baseURL+path, bytes.NewReader(body)) // the URL is a member's
-			copyHeaders(req.Header, c.r.Header, "Authorization", idempotencyHeader, base.SentHeader, base.FollowerHeader, base.PositionHeader, "Content-Type")
+			copyHeaders(req.Header, c.r.Header, "Authorization", idempotencyHeader, base.SentHeader, base.FirstSentHeader, base.FollowerHeader, base.PositionHeader, "Content-Type")
 			// With an Idempotency-Key, net/http would resend it by itself, and could then report only the second try's failure.
 			req.GetBody = nil
 			return req

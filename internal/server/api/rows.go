@@ -116,6 +116,9 @@ func (s *server) commitOps(c *call, room *txnRoom, body []byte, ops []txn.Op, re
 	if trespass != nil {
 		refusal = &txn.Refusal{Err: trespass}
 	}
+	if c.outlastsOutcome() {
+		refusal = &txn.Refusal{Err: errForgotten}
+	}
 	key := c.key
 	ts, err := s.Cluster.Commit(c.ctx(), txn.Request{
 		Ops: ops, Refusal: refusal, Source: source, Repeat: c.change.repeat(key, body), Expires: c.change.sent.Add(base.RequestLifetime),
