@@ -17,8 +17,8 @@ const (
 	longRest = 4 * turnLength
 	// Rests are long up to calmSublevels in L0, and shrink evenly to nothing at busySublevels. Up to the last, writes go to the disk in steps.
 	calmSublevels, busySublevels, urgentSublevels = dueSublevels + 2, dueSublevels + 6, dueSublevels + 10
-	// At stopSublevels, commits wait for compactions.
-	stopSublevels = 48
+	// Commits wait for compactions once level 0 has this many times the work at which one is due.
+	stopFill = 12
 	// One memtable fills while another is flushed. Once the store has the most that it may, the next one to fill stops all writes.
 	calmMemTables, mostMemTables = 2, 4
 	// leastFillTime is how long a memtable must last for a flush with rests to keep up.
@@ -51,6 +51,7 @@ type pressure struct {
 	memTables int  // how many full ones' worth of memory they have
 	diskShort bool
 	sublevels int
+	fill      float64 // the work in level 0 that no compaction has begun, by Pebble's own measure, in which one is due at 1
 }
 
 // careful reports whether work hands the disk one step at a time. That leaves it most of the disk, so even work in a hurry can.
@@ -135,7 +136,10 @@ func (p *pacer) run(ctx context.Context, s *Store, unit int64) {
 			m := s.db.Metrics()
 			size := s.options.MemTableSize
 			now.filling, now.memTables = total.mostSince(written[i]) > int64(size), int((m.MemTable.Size+size-1)/size)
-			now.sublevels = int(m.Levels[0].Sublevels)
+			now.sublevels, now.fill = int(m.Levels[0].Sublevels), m.Levels[0].FillFactor
+			if now.sublevels >= busySublevels && m.Compact.NumInProgress == 0 && !now.diskShort {
+				wait.Signal(s.staircase)
+			}
 		}
 		written[i] = total
 		p.set(now)
@@ -147,11 +151,13 @@ func (p *pacer) set(now pressure) {
 	p.rest.Store(int64(now.rest()))
 	p.careful.Store(now.careful())
 	p.short.Store(now.diskShort)
-	p.deep.Store(now.sublevels >= stopSublevels)
+	p.deep.Store(now.fill >= stopFill)
 }
 
 // awaitCompactions holds a commit back while level 0 is too deep. Pebble could do that, but it would go on
 // waiting when compactions have no room, and so would hold back the deletion that makes room.
+//
+// Only a measure by which Pebble picks compactions may decide this. The number of sublevels is none: see [Store.flatten].
 func (p *pacer) awaitCompactions(logger *slog.Logger) {
 	for warned := false; p.deep.Load() && !p.shortage.cramped(); warned = true {
 		if !warned {

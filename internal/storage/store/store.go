@@ -78,7 +78,8 @@ type Store struct {
 	quota     quota
 	estimates estimates
 	spares    spares
-	archive   sync.Mutex // held while that is open
+	archive   sync.Mutex    // held while that is open
+	staircase chan struct{} // has a token when [Store.flatten] is due
 
 	running    context.Context // ends on Close
 	stop       context.CancelFunc
@@ -132,6 +133,7 @@ func Open(cfg Config) (*Store, error) {
 	s := &Store{cfg: cfg, patches: newPatchCounts(), repeats: newRepeatFilter(), preloader: newPreloader(), sweeper: newSweeper()}
 	s.buckets.least, s.buckets.written = unit/largeBucketPart, map[string]int64{}
 	s.pacer.compactionGate.memory = cfg.Memory
+	s.staircase = make(chan struct{}, 1)
 	s.options = options(cfg, unit, &s.pacer, &s.buckets)
 	s.reclaimer = newReclaimer(s, unit)
 	s.unlinker = newUnlinker(s, unit)
@@ -171,6 +173,7 @@ func Open(cfg Config) (*Store, error) {
 	s.background.Go(func() { s.repeats.run(s.running, s) })
 	s.background.Go(func() { s.preloader.run(s.running, s) })
 	s.background.Go(func() { s.pacer.run(s.running, s, unit) })
+	s.background.Go(func() { s.flatten(s.running) })
 	s.background.Go(func() { s.fitBlockCache(s.running, s.options.Cache) })
 	return s, nil
 }
