@@ -96,7 +96,7 @@ But a meta group that kept each verdict until its writes were flushed would tell
 **The argument.** Without a sum of versions, a hidden rewrite of the same values leaves no readable trace.
 
 **It holds only if no log reaches back to the version that can be read.** The totals then prove the row's values and not its version, and a wrong version would make replicas judge `if_version` differently.
-The range stops, as the model's row for a bad block on every replica says. `replica.TestAVersionBeneathABadBlockIsBroughtForwardAndTakenOnlyIfTheSumsProveIt` requires the stop where nothing proves a guess.
+The range stops, as the model's row for a bad block on every replica says. `replica.TestAVersionBeneathABadBlockIsNotBroughtForward` requires the stop where nothing proves a guess.
 
 **The marked test is not that case.** In `replica.TestAReplicaIsMendedFromAVersionBeneathItsPeersBadBlock` the logs have room for 64 MiB, and no rewrite could hide from a log that has every write since the row was made.
 The lack of sums is our choice too, since a scan after the upgrade could give an old table its sums before any block goes bad.

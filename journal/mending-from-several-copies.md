@@ -46,5 +46,5 @@ The trace must know every way in which a command depends on a record, so a new k
 ## The rules at cluster version 6
 
 A node that has only a bad block goes on voting. A replica that needs that block stalls, and takes the records of the member that has come furthest. If that has bad blocks too, the rest come from the other members and the log between them.
-A row beneath a bad block is taken only if its segment's totals and its sum of versions prove it current. A table that was made before cluster version 5 has no such sums, and after a change of columns a segment proves nothing until it is converted.
+A row beneath a bad block is taken only as it was stored, and only if [its segment's sum of versions proves it current](bugs/mending-proves-old-rows.md) and its range has deleted no row since. A table that was made before cluster version 5 has no such sums, and after a change of columns a segment proves nothing until it is converted.
 The store keeps each saved state twice, in different files. A replica that has lost both takes a peer's, or replays its log from the state that its range began with. The meta group keeps a fingerprint of each record, and so can [rebuild itself from all members' versions](restoring-the-meta-group.md).

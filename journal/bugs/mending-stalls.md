@@ -49,6 +49,8 @@ A page now names the deletions that no bad block can have replaced. The test is 
 **A new column.** The same tester saw by reading that a wrong row could pass. An update that is traced over an older version gets the right timestamp, and the totals of a segment that is not yet converted leave a new column out.
 `ranges.TestNoRowIsProvedByTotalsThatLackOneOfItsColumns` showed that. Such a segment now proves nothing, and nor does one that still has a dropped column's values.
 
+**Both were later narrowed.** [Totals proved wrong rows](mending-proves-old-rows.md), so no guess is now brought forward, and none is taken from before a deletion.
+
 ## What is left
 
 A replica takes only what is certain. In these cases the disks may have enough, and it stays stalled all the same. No proof covers them, apart from [a part of the first](../forced-losses.md#e-mending), and no fix was tried.
@@ -56,6 +58,7 @@ A replica takes only what is certain. In these cases the disks may have enough, 
 - A table that was made before `upgrade finish` has no sums of versions until it is loaded again or restored, since each segment would have to be scanned for one.
   `replica.TestAReplicaIsMendedFromAVersionBeneathItsPeersBadBlock` shows this, and is expected to fail.
 - The row's segment has not been converted since a change of columns.
+- The row's last write can be read on no replica, or its range has deleted some row since that write.
 - The right versions lie beneath bad blocks on several nodes, which also have older ones of each other's rows. Each node's versions are preferred in turn, and no other mixture is tried.
 - The copy that is ahead cannot read an outcome or a list of pieces that it wrote after the others had stopped, and that the trace cannot make again.
 - The entries in between cannot be traced: they erase a dropped column, split the range after sealing an instant, or are in no log any more.

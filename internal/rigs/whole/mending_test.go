@@ -106,12 +106,29 @@ func (b dataBlock) spoilWithFilter() {
 }
 
 // The first node cannot read a row. The second has it beneath a bad block that has only the first row and the last.
-func TestARowIsMendedFromBeneathABadBlockThatNeverHadIt(t *testing.T) { mendFromBeneath(t) }
+func TestARowIsMendedFromBeneathABadBlockThatNeverHadIt(t *testing.T) {
+	hideBeneath(t, nil, func(c *Cluster, isCurrent func()) {
+		c.check(serves(c.Storage[0], hiddenRow))
+		isCurrent()
+		c.check(c.WholeWithin(4 * outageTime))
+	})
+}
 
-// Only the first node can read that the row's neighbours were deleted, and its lookups of them step into its bad block.
-func TestARowIsMendedFromBeneathABadBlockThatHadDeletions(t *testing.T) { mendFromBeneath(t, 14, 16) }
+// The range has deleted rows since that version, so its sums cannot show that this row was not among them.
+func TestARowBeneathABadBlockIsNotServedIfItMayHaveBeenDeleted(t *testing.T) {
+	hideBeneath(t, []int{14, 16}, func(c *Cluster, _ func()) {
+		if serves(c.Storage[0], hiddenRow) == nil {
+			c.Fatalf("the row was served")
+		}
+		if named := c.recoverAll(func() {})[0].Unreadable; !within(named, 15) {
+			c.Fatalf("the recovery named only %s", named)
+		}
+	})
+}
 
-func mendFromBeneath(t *testing.T, deleted ...int) {
+const hiddenRow = "/v1/tables/memos/row?id=15"
+
+func hideBeneath(t *testing.T, deleted []int, then func(c *Cluster, isCurrent func())) {
 	eachSeed(t, Options{Storage: 2}, func(c *Cluster) {
 		c.Clients.Rest(true)
 		table := newMemos(c, 30)
@@ -139,10 +156,10 @@ func mendFromBeneath(t *testing.T, deleted ...int) {
 			}
 		}
 		c.Mend()
-		c.check(serves(c.Storage[0], "/v1/tables/memos/row?id=15"))
-		if got, at := table.current(15); got != memo || at != version {
-			c.Fatalf("the row is %.20q at version %s, and was %.20q at %s", got, at, memo, version)
-		}
-		c.check(c.WholeWithin(4 * outageTime))
+		then(c, func() {
+			if got, at := table.current(15); got != memo || at != version {
+				c.Fatalf("the row is %.20q at version %s, and was %.20q at %s", got, at, memo, version)
+			}
+		})
 	})
 }

@@ -19,10 +19,11 @@ func (r *Range) Audits(in statemachine.Interval) (audits []statemachine.Audit) {
 			add(within(statemachine.RowSpace, extentOf(r.state.Segments, i, r.span().End).Span), func(versions iter.Seq[[]byte]) bool {
 				return totalsOf(r.columns.At(s.Revision), versions) == s.Totals
 			})
-			// A guess that was brought forward has the right version whatever it holds, so the totals must cover every value that can be read.
+			// A conversion changes rows and leaves their versions.
 			if now := r.columns.Revision(); s.Versions != 0 && s.Revision == now && s.Erased >= r.columns.LastDrop(now) {
-				audits[i].Proves = func(versions iter.Seq[[]byte]) bool {
-					return audits[i].Passes(versions) && sumOfVersions(versions) == s.Versions
+				audits[i].Proves = func(certain, guessed iter.Seq[[]byte]) bool {
+					all := slices.Values(slices.AppendSeq(slices.Collect(certain), guessed))
+					return r.noneIsDeleted(guessed) && sumOfVersions(all) == s.Versions && audits[i].Passes(all)
 				}
 				audits[i].Splice = func(earlier, script []byte) []byte {
 					return r.columns.At(now).SpliceCells(decodeVersion(earlier).Row, script)
@@ -40,6 +41,17 @@ func (r *Range) Audits(in statemachine.Interval) (audits []statemachine.Audit) {
 		audits[0].Bound = true
 	}
 	return audits
+}
+
+// noneIsDeleted reports whether the rows that have had some versions are sure to exist. A sum of versions leaves out the keys,
+// so a deleted row could otherwise stand in for a hidden one of the same transaction.
+func (r *Range) noneIsDeleted(versions iter.Seq[[]byte]) bool {
+	for value := range versions {
+		if decodeVersion(value).TS < r.state.HighestDelete {
+			return false
+		}
+	}
+	return true
 }
 
 // fills reports whether some records have all the bytes of an exact bucket.

@@ -269,7 +269,7 @@ func (m *modelled) checkAudits() error {
 			m.records.Scan(audit.Start, audit.End, func(_, value []byte) bool { values = append(values, value); return true })
 			switch {
 			case audit.Bound:
-			case !audit.Passes(slices.Values(values)), audit.Proves != nil && !audit.Proves(slices.Values(values)):
+			case !audit.Passes(slices.Values(values)), audit.Proves != nil && !audit.Proves(slices.Values(values), noGuesses):
 				return fmt.Errorf("the audit of %q fails", audit.Start)
 			case len(values) > 0 && audit.Passes(slices.Values(values[1:])):
 				return fmt.Errorf("the audit of %q misses no record", audit.Start)

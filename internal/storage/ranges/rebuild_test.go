@@ -7,6 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/storage/statemachine/machinetest"
 )
 
 // rebuilt returns a range that is recovered from some that share a store, without one row if its id is not zero.
@@ -124,16 +125,40 @@ func TestOnlyTheRowsAtTheirOwnVersionsAreProved(t *testing.T) {
 		for _, audit := range audits {
 			var values [][]byte
 			r.store.Scan(audit.Start, audit.End, func(_, value []byte) bool { values = append(values, slices.Clone(value)); return true })
-			must.Equal(t, "the proof of the right rows", audit.Proves(slices.Values(values)), true)
+			must.Equal(t, "the proof of the right rows", audit.Proves(slices.Values(values), noGuesses), true)
 			older := decodeVersion(values[0])
 			older.TS--
 			values[0] = older.encode()
-			must.Equal(t, "the totals and the proof with an older version", []bool{audit.Passes(slices.Values(values)), audit.Proves(slices.Values(values))}, []bool{true, false})
+			must.Equal(t, "the totals and the proof with an older version", []bool{audit.Passes(slices.Values(values)), audit.Proves(slices.Values(values), noGuesses)}, []bool{true, false})
 		}
 	}
 }
 
-// An update that is traced over an older version has the right timestamp, and the totals leave a new column out.
+var noGuesses = slices.Values([][]byte(nil))
+
+// One transaction has written both halves of the rows, and their sums of CRCs are the same.
+func TestADeletedRowIsNoProvedGuessAtAHiddenOne(t *testing.T) {
+	r := openRig(t, machinetest.NewStore(t), EmptyStateAt(base.LatestVersion, base.Descriptor{ID: 2, Span: base.TableSpan(1)}, definition, 1<<30))
+	var puts, deletions []Write
+	for id := range 10_000 {
+		puts, deletions = append(puts, put(10_000+id, 1), put(40_000+id, 1)), append(deletions, del(10_000+id))
+	}
+	r.write(10, puts...)
+	records := func(first int) (values [][]byte) {
+		for id := first; id < first+10_000; id++ {
+			values = append(values, r.store.Get(rowKey(id)))
+		}
+		return values
+	}
+	audit := func() statemachine.Audit { return r.Audits(RowsOf(r.span()))[0] }
+	deleted, hidden := slices.Values(records(10_000)), slices.Values(records(40_000))
+	must.Equal(t, "the proof of a guess before any deletion", audit().Proves(hidden, deleted), true)
+	r.write(20, deletions...)
+	must.Equal(t, "whether the totals pass the deleted rows", audit().Passes(deleted), true)
+	must.Equal(t, "the proofs of those and of the right rows", []bool{audit().Proves(noGuesses, deleted), audit().Proves(hidden, noGuesses)}, []bool{false, true})
+}
+
+// The totals of a segment that is not yet converted leave a new column out.
 func TestNoRowIsProvedByTotalsThatLackOneOfItsColumns(t *testing.T) {
 	r := newTinyRig(t, 5)
 	r.write(10, put(1, 1))
@@ -143,7 +168,7 @@ func TestNoRowIsProvedByTotalsThatLackOneOfItsColumns(t *testing.T) {
 	r.expect(OK, command)
 	proves := func(text string) bool {
 		audit := r.Audits(RowsOf(r.span()))[0]
-		return audit.Proves != nil && audit.Proves(slices.Values([][]byte{Version{TS: 20, Row: putAt(r.columns, 1, text).Row}.encode()}))
+		return audit.Proves != nil && audit.Proves(slices.Values([][]byte{Version{TS: 20, Row: putAt(r.columns, 1, text).Row}.encode()}), noGuesses)
 	}
 	must.Equal(t, "the proof of a stale value", proves("stale"), false)
 	r.expect(OK, Command{Convert: 1 << 30})

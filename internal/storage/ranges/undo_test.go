@@ -165,7 +165,9 @@ func TestAMissingOrStaleRecordFailsAScan(t *testing.T) {
 func TestAnAuditProvesARowsLinkToo(t *testing.T) {
 	s := everyKindOfRecord()
 	audit, v := s.Audits(RowsOf(s.span()))[0], s.current(key(1))
-	proves := func(l link) bool { return audit.Proves(slices.Values([][]byte{Version{v.TS, v.Row, l}.encode()})) }
+	proves := func(l link) bool {
+		return audit.Proves(slices.Values([][]byte{Version{v.TS, v.Row, l}.encode()}), noGuesses)
+	}
 	must.Equal(t, "with its own, none and another", []bool{proves(v.link), proves(nil), proves(newLink(1, 1, v.link.hot()))}, []bool{true, false, false})
 }
 

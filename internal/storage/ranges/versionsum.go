@@ -2,7 +2,7 @@ package ranges
 
 import "github.com/quarrytide/tidemark/internal/base"
 
-// VersionSum is a sum over the timestamps and links of some rows. With their totals, it tells whether some records are just those rows at just those versions.
+// VersionSum is a sum over the timestamps and links of some rows. It tells whether some versions of just those rows are the current ones.
 // It is odd, or else zero for rows of which no sum is kept. No command's effect depends on it, so replicas need not agree on which have one.
 type VersionSum uint64
 

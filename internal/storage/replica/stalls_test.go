@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"hash/crc32"
 	"iter"
 	"slices"
 	"strings"
@@ -34,10 +33,13 @@ func TestAReplicaIsMendedFromAVersionBeneathItsPeersBadBlock(t *testing.T) {
 
 const provingMark = "proof "
 
-func proofOf(values iter.Seq[[]byte]) string {
-	var sum uint32
-	for value := range values {
-		sum += crc32.ChecksumIEEE(value)
+// proofOf stands for a sum of versions. Like a version, the length of a row shows only that the last write was applied to something.
+func proofOf(values ...iter.Seq[[]byte]) string {
+	var sum int
+	for _, some := range values {
+		for value := range some {
+			sum += len(value)
+		}
 	}
 	return fmt.Sprint(provingMark, sum)
 }
@@ -47,27 +49,26 @@ func (n *notebook) Audits(in statemachine.Interval) []statemachine.Audit {
 	if !strings.HasPrefix(string(n.kept), provingMark) {
 		return nil
 	}
-	proves := func(values iter.Seq[[]byte]) bool { return proofOf(values) == string(n.kept) }
-	return []statemachine.Audit{{Interval: in, Passes: proves, Proves: proves}}
+	return []statemachine.Audit{{
+		Interval: in,
+		Passes:   func(values iter.Seq[[]byte]) bool { return proofOf(values) == string(n.kept) },
+		Proves:   func(certain, guessed iter.Seq[[]byte]) bool { return proofOf(certain, guessed) == string(n.kept) },
+	}}
 }
 
-func TestAVersionBeneathABadBlockIsBroughtForwardAndTakenOnlyIfTheSumsProveIt(t *testing.T) {
+// Node 1 cannot read the row, and node 2 has only an earlier version. With the log's write, that would have the sum of the current one.
+func TestAVersionBeneathABadBlockIsNotBroughtForward(t *testing.T) {
 	_, text := wideRow(wideRows + 1)
-	for _, unlogged := range []string{"", "?"} {
-		var rows [][]byte
-		for i := range wideRows {
-			_, row := wideRow(i)
-			rows = append(rows, []byte(row))
-		}
-		rows[50] = append(rows[50], text+unlogged...)
-		withVoterAhead(t, []string{"b050 " + text, "keep " + proofOf(slices.Values(rows))}, func(r *rig) {
-			r.restart(2, text)
-			r.heal()
-			time.Sleep(2 * mend.LongestPause)
-			must.Equal(r.t, "whether it stays stalled", r.host(1).Holding("b").Stalled(), unlogged != "")
-			if unlogged == "" {
-				r.awaitRows(1, map[int]string{50: text})
-			}
-		})
+	var rows [][]byte
+	for i := range wideRows {
+		_, row := wideRow(i)
+		rows = append(rows, []byte(row))
 	}
+	rows[50] = append(rows[50], text...)
+	withVoterAhead(t, []string{"b050 " + text, "keep " + proofOf(slices.Values(rows))}, func(r *rig) {
+		r.restart(2, text)
+		r.heal()
+		time.Sleep(2 * mend.LongestPause)
+		must.Equal(r.t, "whether it stays stalled", r.host(1).Holding("b").Stalled(), true)
+	})
 }

@@ -39,9 +39,10 @@ type Auditor interface {
 // Audit can tell whether some records are just those of an interval.
 type Audit struct {
 	Interval
+	// Passes reports whether some records that are certain are all of them. It may pass wrong ones.
 	Passes func(values iter.Seq[[]byte]) bool
-	// Proves, unless it is nil, covers all that a record has. So it also passes no guess at one that is wrong.
-	Proves func(values iter.Seq[[]byte]) bool
+	// Proves, unless it is nil, does the same with some guesses beside those. Each guess must be a version that its key has had, now or earlier.
+	Proves func(certain, guessed iter.Seq[[]byte]) bool
 	// Splice comes with Proves. It guesses the row that a patch's script makes from any earlier record, and may panic if that does not suit.
 	Splice func(earlier, script []byte) (row []byte)
 	// Bound says that only the most that there can be is known, so that the right records may not pass.

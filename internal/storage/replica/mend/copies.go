@@ -97,8 +97,8 @@ type lineage struct {
 	unbroken bool
 }
 
-// lineageOf brings what each view knows to the entry of the next, and so to that of the last. Where nothing is known of a record, it takes any guess for true.
-func (m *mending) lineageOf(views []*view, guesses map[string][]byte) lineage {
+// lineageOf brings what each view knows to the entry of the next, and so to that of the last.
+func (m *mending) lineageOf(views []*view) lineage {
 	l, last := lineage{source: nothing{}}, views[len(views)-1]
 	for i, v := range views[:len(views)-1] {
 		l.source = (either{v, l.source})
@@ -109,7 +109,7 @@ func (m *mending) lineageOf(views []*view, guesses map[string][]byte) lineage {
 		if v.Descriptor.ID == next.Descriptor.ID && v.Record.Applied == next.Record.Applied {
 			continue
 		}
-		s := newTraced(supposed{l.source, guesses})
+		s := newTraced(l.source)
 		// A machine may panic for want of a record.
 		if contain.Call(func() error { return m.trace(s, v, next, last.Descriptor.Span.Start) }) != nil {
 			l = lineage{source: nothing{}}

@@ -12,11 +12,13 @@ import (
 )
 
 // A bad block may have had a later version of each record that lies beneath it, but seldom had.
-// So those versions are tried, as they are and brought forward through the log, and are taken if the state's sums prove them all right.
+// So those versions are tried, and are taken if the state proves that they are all current.
+// None is brought forward through the log: that would give it the right version, whatever it held.
 
 // guess returns a whole excerpt if it can find one, and otherwise the one that it was given.
 func (t *taking) guess(part statemachine.Audit, e peerview.Excerpt) peerview.Excerpt {
 	gaps := statemachine.Union(lacking(e))
+	isKnown := func(key string, _ []byte) bool { _, known := e.Known[key]; return known }
 	var beneath []map[string][]byte
 	patches := map[string][][]byte{}
 	for _, v := range t.upToGoal {
@@ -28,7 +30,7 @@ func (t *taking) guess(part statemachine.Audit, e peerview.Excerpt) peerview.Exc
 				patches[key] = append(patches[key], some...)
 			}
 		}
-		maps.DeleteFunc(found, func(key string, _ []byte) bool { _, known := e.Known[key]; return known })
+		maps.DeleteFunc(found, isKnown)
 		if len(found) > 0 {
 			beneath = append(beneath, found)
 		}
@@ -38,19 +40,12 @@ func (t *taking) guess(part statemachine.Audit, e peerview.Excerpt) peerview.Exc
 		for _, found := range append(slices.Clip(beneath), preferred) {
 			maps.Copy(guesses, found)
 		}
-		for _, traces := range []bool{false, true} {
+		maps.DeleteFunc(guesses, isKnown)
+		if part.Proves(valuesOf(e.Known), valuesOf(guesses)) {
 			whole := peerview.NewExcerpt()
 			maps.Copy(whole.Known, guesses)
-			if traces {
-				earlier := t.lineageOf(t.upToGoal, guesses)
-				for _, gap := range gaps {
-					maps.Copy(whole.Known, earlier.read(gap).Known)
-				}
-			}
 			maps.Copy(whole.Known, e.Known)
-			if part.Proves(valuesOf(whole.Known)) {
-				return whole
-			}
+			return whole
 		}
 	}
 	return e
@@ -93,18 +88,4 @@ func tryPatch(part statemachine.Audit, earlier, patch []byte) []byte {
 // valuesOf leaves out the keys that have no record.
 func valuesOf(records map[string][]byte) iter.Seq[[]byte] {
 	return slices.Values(slices.DeleteFunc(slices.Collect(maps.Values(records)), func(value []byte) bool { return value == nil }))
-}
-
-// supposed is a source that answers with a guess where it knows nothing. Only its lookups do, so a guess shows in a trace's records once that has written over it.
-type supposed struct {
-	source
-	guesses map[string][]byte
-}
-
-func (s supposed) get(key string) ([]byte, bool) {
-	value, known := s.source.get(key)
-	if guess := s.guesses[key]; !known && guess != nil {
-		return guess, true
-	}
-	return value, known
 }

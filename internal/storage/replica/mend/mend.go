@@ -104,7 +104,7 @@ func (m *mending) takePart(key base.Key) (snapshot.Snapshot, *patch, error) {
 			return snapshot.Snapshot{Descriptor: d}, newPatch(), nil
 		case m.isIn(d):
 			t := &taking{mending: m, patch: newPatch(), goal: v, gained: !first || v.Record.Applied.Index > m.Index}
-			t.upToGoal, t.earlier = views[:i+1], sync.OnceValue(func() lineage { return m.lineageOf(views[:i+1], nil) })
+			t.upToGoal, t.earlier = views[:i+1], sync.OnceValue(func() lineage { return m.lineageOf(views[:i+1]) })
 			if err = t.run(); err == nil {
 				return v.Snapshot, t.patch, nil
 			}
@@ -202,7 +202,7 @@ func (t *taking) complete(part statemachine.Audit, e peerview.Excerpt) (peerview
 	switch {
 	case part.Passes == nil:
 	case part.Passes(valuesOf(e.Known)):
-		e.Unknown, e.Holes = nil, nil // there is no further record
+		e.Unknown, e.Holes = nil, nil // they are all certain, so their number shows that there is no other
 	case e.IsWhole() && !part.Bound:
 		return e, errWrongSums
 	case part.Proves != nil:
