@@ -52,7 +52,7 @@ type Settings struct {
 	Withheld []WithheldGrant `json:"withheld,omitempty"`
 }
 
-// WithheldGrant names a column or a table that is later than the position at which a backup has its source. It could cover more if it were restored without that.
+// WithheldGrant names a table of a missing source, or a column or a table that is later than the position at which a backup has its source. It could cover more if it were restored without that.
 type WithheldGrant struct {
 	Key   string `json:"key"`
 	Grant Grant  `json:"grant"`

@@ -25,6 +25,9 @@ func (s *nodeSet) ownCluster() string {
 	return ""
 }
 
+// ClusterName returns the name of the cluster that the client keeps to, once that has answered. A clone has another, and so has a cluster that has moved.
+func (c *Client) ClusterName() string { return c.nodes.ownCluster() }
+
 func isClusterName(name string) bool { return name != "" && name != base.NoCluster }
 
 func (n *node) claimed() claim {

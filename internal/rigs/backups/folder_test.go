@@ -200,3 +200,28 @@ func TestAPurgeRetiresItsRangesBetweenRounds(t *testing.T) {
 	r.restore("b", "--tables=t", "--as=after")
 	r.wantText("after", r.text("t"))
 }
+
+func TestARoundThatHasLostItsOnlyTableIsNoInstantWithoutTables(t *testing.T) {
+	r := inAFolder(t)
+	r.fill("t", 1, 1)
+	must.Do(r.admin.AdvanceBackup(t.Context(), client.ContinuousBackup{ID: "b", IntervalSeconds: 1, Round: 1}))
+	must.Get(r.admin.BeginRound(t.Context(), "b", client.RoundRequest{Round: 1}))
+	must.Do(r.admin.DeleteTable(t.Context(), "t"))
+	_, err := r.admin.BeginRound(t.Context(), "b", client.RoundRequest{Round: 1})
+	must.Equal(t, "the answer to a repeat", client.CodeOf(err), client.ConditionFailed)
+}
+
+func TestABackupThatLacksASourceIsNoSuccess(t *testing.T) {
+	r := inAFolder(t)
+	r.fill("own", 1, 1)
+	r.fill("followed", 0, 0)
+	must.Get(r.admin.CreateKey(t.Context(), client.Key{Name: "acme", Role: "partner", Tables: []string{"followed"}}))
+	must.Get(r.admin.Follow(t.Context(), client.SourceRequest{Name: "bank", Tables: []string{"followed"}, Adopt: true}))
+	r.start("backup", r.location("once")).ends(1, `lacks the sources ["bank"]`)
+	r.start("verify", r.location("once")).ends(0, `key "acme" lacks its grant`)
+	r.start("restore", r.location("once"), "--tables=own", "--as=again").ends(0, "")
+	b := r.continuously("b")
+	must.Equal(t, "what a round lacks", b.covers().MissingSources, []string{"bank"})
+	must.Equal(t, "what the cluster counts as covered", must.Get(r.admin.Backups(t.Context())).Backups[0].CoveredAt, time.Time{})
+	r.reading("verify", "b").ends(0, `key "acme" lacks its grant`)
+}

@@ -3,12 +3,18 @@ package backups
 import (
 	"bytes"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
@@ -77,4 +83,67 @@ func TestAnEncryptedBackupHidesChecksums(t *testing.T) {
 	}
 	r.start("backup", r.location("unfinished"), "--name=n", "--shard=1/2", "--encrypt-to", r.recipient).ends(0, "")
 	r.reading("verify", "unfinished").ends(0, "")
+}
+
+func TestALostOrDamagedFileIsStoredAgain(t *testing.T) {
+	r := inAFolder(t)
+	r.fill("t", 10, 1)
+	for i, file := range []string{"data/000000000002/*/t-0.*", "data/000000000002/*/settings.*", "journal/000000000002.json"} {
+		for _, how := range []string{"lost", "damaged"} {
+			name := fmt.Sprint(how, i)
+			b := r.continuously(name)
+			b.covers()
+			path := must.Get(filepath.Glob(filepath.Join(r.location(name), file)))[0]
+			if how == "lost" {
+				must.Do(os.Remove(path))
+			} else {
+				must.Do(os.WriteFile(path, make([]byte, must.Get(os.Stat(path)).Size()), 0o600))
+			}
+			await(t, "the loss to be noticed", func() bool { return strings.Contains(b.said(), "stores again") })
+			b.covers()
+			b.stop()
+			r.restore(name, "--tables=t", "--as="+name)
+			r.wantText(name, r.text("t"))
+		}
+	}
+}
+
+func TestABackupRemembersItsFlags(t *testing.T) {
+	r := inAFolder(t)
+	r.fill("t", 10, 1)
+	for _, flags := range [][]string{{"--every=1s", "--keep=90d"}, nil} {
+		b := r.start(append([]string{"backup", r.location("b"), "--continuous", "--json"}, flags...)...)
+		await(t, "an instant", func() bool { return len(b.rounds()) > 0 })
+		b.stop()
+	}
+	entries := must.Get(filepath.Glob(filepath.Join(r.location("b"), "journal/*")))
+	last := decode[struct{ Content struct{ Terms map[string]any } }](must.Get(os.ReadFile(entries[len(entries)-1]))).Content.Terms
+	must.Equal(t, "the interval and what is kept", []any{last["every_ns"], last["keep_ns"]}, []any{1e9, 90 * 86400e9})
+}
+
+// The proxy stands for an address that comes to lead to a clone, which has another name and the same past.
+func TestACloneGoesOnWithABackupOnlyIfItIsNamed(t *testing.T) {
+	r := inAFolder(t)
+	r.fill("t", 10, 1)
+	node := must.Get(url.Parse(r.cluster.URLs()[0]))
+	proxy := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.SetURL(node)
+			p.Out.Header.Del(base.ClusterHeader)
+		},
+		ModifyResponse: func(answer *http.Response) error {
+			answer.Header.Set(base.ClusterHeader, "c10e")
+			return nil
+		},
+	})
+	defer proxy.Close()
+	original := r.continuously("b")
+	original.covers()
+	r.continuously("b", "--url", proxy.URL).ends(1, "--moved-to c10e")
+	r.continuously("b", "--url", proxy.URL, "--moved-to=0ther").ends(1, "another cluster")
+	original.covers()
+	moved := r.continuously("b", "--url", proxy.URL, "--moved-to=c10e")
+	original.ends(1, "taken over")
+	moved.kill()
+	r.continuously("b").ends(1, "another cluster")
 }

@@ -25,7 +25,8 @@ func (s *server) replyBackup(c *call, name string, take func() (meta.Snapshot, b
 	if err != nil {
 		return err
 	}
-	snapshot, _, refusal := take()
+	before := c.view
+	snapshot, created, refusal := take()
 	if refusal != nil && base.CodeOf(refusal) != base.TableNotFound {
 		return refusal
 	} else if refusal != nil {
@@ -44,7 +45,7 @@ func (s *server) replyBackup(c *call, name string, take func() (meta.Snapshot, b
 	}
 	var backup client.Backup
 	if meta.IsRound(name) {
-		backup, err = s.describeRound(c, snapshot)
+		backup, err = s.describeRound(c, snapshot, created && keepsTables(before, c.view))
 	} else {
 		backup, err = describeBackup(c.view, snapshot)
 	}
@@ -127,8 +128,8 @@ func describeInstant(v *meta.View, s meta.Snapshot, settings meta.Settings) (cli
 	gone := func(table string) bool {
 		return !held[table] && v.Table(table) != nil && slices.Contains(settings.Tables, v.Table(table).ID)
 	}
-	withheld := grantsOn(b.Settings.Keys, func(table string) bool { // it has joined its source since that one's position
-		return gone(table) && v.OwnerOf(table) != "" && !slices.Contains(b.MissingSources, v.OwnerOf(table))
+	withheld := grantsOn(b.Settings.Keys, func(table string) bool { // its source is missing, or it has joined since that one's position
+		return gone(table) && v.OwnerOf(table) != ""
 	})
 	b.Settings = b.Settings.Without(gone)
 	b.Settings.Withheld = withheld

@@ -99,8 +99,8 @@ func (s *server) beginRound(c *call) error {
 	})
 }
 
-// describeRound gives the settings as they were at the instant.
-func (s *server) describeRound(c *call, snapshot meta.Snapshot) (client.Backup, error) {
+// describeRound gives the settings as they were at the instant. isPresent says that this request took the snapshot, and no table has gone meanwhile.
+func (s *server) describeRound(c *call, snapshot meta.Snapshot, isPresent bool) (client.Backup, error) {
 	if snapshot.TS == 0 {
 		return describeBackup(c.view, snapshot)
 	}
@@ -108,7 +108,7 @@ func (s *server) describeRound(c *call, snapshot meta.Snapshot) (client.Backup, 
 	if err != nil {
 		return client.Backup{}, err
 	}
-	if then == nil && len(snapshot.Tables) == 0 { // all that it has are sources at earlier instants, so its own was not kept
+	if then == nil && len(snapshot.Tables) == 0 && isPresent { // all that it has are sources at earlier instants, so its own was not kept
 		return describeBackup(c.view, snapshot)
 	}
 	isGone := func(id base.TableID) bool { return c.view.Deleted(id) && !c.view.IsPinned(id) }
@@ -116,6 +116,14 @@ func (s *server) describeRound(c *call, snapshot meta.Snapshot) (client.Backup, 
 		return client.Backup{}, base.Errorf(base.ConditionFailed, "the cluster no longer has every table of that round's instant: begin another round")
 	}
 	return describeInstant(c.view, snapshot, *then)
+}
+
+// keepsTables reports whether a later view has every table of an earlier one.
+func keepsTables(earlier, later *meta.View) bool {
+	return !slices.ContainsFunc(earlier.Tables, func(t meta.Table) bool {
+		now := later.Table(t.Definition.Name)
+		return now == nil || now.ID != t.ID
+	})
 }
 
 // auditExport leaves out the exports of a continuous backup, which has one line for each round.

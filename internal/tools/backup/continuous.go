@@ -31,7 +31,10 @@ const (
 
 // Pace says how a continuous backup runs.
 type Pace struct {
+	// Every and Keep, and the job's lease, are as in the last run unless they are set.
 	Every, Keep time.Duration
+	// MovedTo is the name of a cluster that may go on with the backup of one from whose folders it came.
+	MovedTo string
 	// Covered is told of each instant, once that can be restored.
 	Covered func(Round)
 }
@@ -43,6 +46,8 @@ type Round struct {
 	Copied       []string         `json:"copied"` // the tables that needed a whole copy
 	ChangedRows  int64            `json:"changed_rows"`
 	FileBytes    int64            `json:"file_bytes"`
+	// MissingSources are as in [Manifest]. The cluster does not count such an instant as covered.
+	MissingSources []string `json:"missing_sources,omitempty"`
 	// Seconds runs from the request for the instant until it could be restored.
 	Seconds float64 `json:"seconds"`
 }
@@ -50,16 +55,21 @@ type Round struct {
 // writer is one run of a continuous backup. All of its state is in the journal's last entry, and the cluster holds that entry's instant.
 type writer struct {
 	Job
-	Pace
 	journal
-	name   string // of this run
-	origin string // the manifest's hash
-	last   entry
-	round  uint64 // the latest that it has told the cluster of
+	given, terms terms
+	movedTo      string
+	report       func(Round)
+
+	name    string // of this run
+	origin  string // the manifest's hash
+	last    entry
+	round   uint64    // the latest that it has told the cluster of
+	covered time.Time // the last instant that lacks no source
 
 	settings []byte // those of the last entry, if this run has stored them
 	copying  *copying
 	pruner   pruner
+	auditor  auditor
 	beside   sync.WaitGroup
 }
 
@@ -75,25 +85,27 @@ func isFatal(err error) bool {
 
 // Continue begins a continuous backup or goes on with one, and returns nil once ctx has ended. If another run is writing it, that one fails.
 func Continue(ctx context.Context, job Job, pace Pace) error {
-	if job.LeaseSeconds == nil {
-		job.LeaseSeconds = new(max(leastLease, 3*pace.Every).Seconds())
-	}
 	s, err := openStore(ctx, job.Location)
 	if err != nil {
 		return err
 	}
-	w := &writer{Job: job, Pace: pace, journal: journal{store: s}, name: newTag()}
+	w := &writer{Job: job, journal: journal{store: s}, given: terms{Every: pace.Every, Keep: pace.Keep}, movedTo: pace.MovedTo, report: pace.Covered, name: newTag()}
+	if job.LeaseSeconds != nil {
+		w.given.LeaseSeconds = *job.LeaseSeconds
+	}
+	w.terms.Every = cmp.Or(pace.Every, DefaultInterval) // until the journal has been read
 	running, stop := context.WithCancel(ctx)
 	defer w.beside.Wait()
 	defer stop()
 	err = w.takeOver(running)
-	for errors.Is(err, bucket.ErrUnavailable) && wait.For(ctx, min(longestPause, w.Every)) == nil { // it has answered once, so its address is right
+	for errors.Is(err, bucket.ErrUnavailable) && wait.For(ctx, min(longestPause, w.terms.Every)) == nil { // it has answered once, so its address is right
 		w.Notify(fmt.Sprintf("could not begin, and will try again: %v", err))
 		err = w.takeOver(running)
 	}
 	if err == nil {
-		w.pruner = pruner{journal: w.journal, keep: pace.Keep, notify: job.Notify, heads: make(chan entry, 1)}
+		w.pruner = pruner{journal: w.journal, keep: w.terms.Keep, notify: job.Notify, heads: make(chan entry, 1)}
 		w.beside.Go(func() { w.pruner.run(running) })
+		w.auditor.journal = w.journal
 		err = w.loop(running)
 	}
 	if ctx.Err() != nil {
@@ -114,7 +126,7 @@ func (w *writer) loop(ctx context.Context) error {
 			err = w.takeRound(ctx)
 		}
 		if err == nil {
-			due, pause = began.Add(w.Every), firstPause
+			due, pause = began.Add(w.terms.Every), firstPause
 			continue
 		}
 		if !isFatal(err) {
@@ -125,14 +137,14 @@ func (w *writer) loop(ctx context.Context) error {
 		}
 		w.Notify(fmt.Sprintf("a round has failed, and will be tried again: %v", err))
 		_ = wait.For(ctx, pause) // the next call sees that ctx has ended
-		pause = min(2*pause, longestPause, w.Every)
+		pause = min(2*pause, longestPause, w.terms.Every)
 	}
 }
 
 // advance tells the cluster of the last entry, and so lets it release every other instant.
 func (w *writer) advance(ctx context.Context) error {
 	w.round++
-	state := client.ContinuousBackup{ID: w.id, Location: w.label(), IntervalSeconds: w.Every.Seconds(), Round: w.round, KeepRound: w.last.Round, CoveredAt: w.last.Time}
+	state := client.ContinuousBackup{ID: w.id, Location: w.label(), IntervalSeconds: w.terms.Every.Seconds(), Round: w.round, KeepRound: w.last.Round, CoveredAt: w.covered}
 	err := w.Client.AdvanceBackup(ctx, state)
 	if client.CodeOf(err) == client.ConditionFailed { // only the journal says who writes
 		_, err := w.findRound(ctx)
@@ -158,6 +170,9 @@ func (w *writer) findRound(ctx context.Context) (cluster string, _ error) {
 	for _, b := range known.Backups {
 		if b.ID == w.id {
 			w.round = max(w.round, b.Round)
+			if w.covered.IsZero() {
+				w.covered = b.CoveredAt
+			}
 		}
 	}
 	return known.Cluster, err
@@ -190,7 +205,7 @@ func (w *writer) checkLocation(ctx context.Context) error {
 
 // checkLocationPatiently outlasts a bucket's outage, which would otherwise cost all that the round has stored.
 func (w *writer) checkLocationPatiently(ctx context.Context) error {
-	for pause := firstPause; ; pause = min(2*pause, longestPause, w.Every) {
+	for pause := firstPause; ; pause = min(2*pause, longestPause, w.terms.Every) {
 		err := w.checkLocation(ctx)
 		if !errors.Is(err, bucket.ErrUnavailable) || ctx.Err() != nil {
 			return err
@@ -221,7 +236,15 @@ func (w *writer) takeOver(ctx context.Context) (err error) {
 		if before, err = w.readLast(ctx); err != nil {
 			return err
 		}
-		err = w.append(ctx, before.takeover(w.name))
+		if _, err := w.findRound(ctx); err != nil {
+			return err
+		}
+		if err := w.settleTerms(&before); err != nil {
+			return err
+		}
+		first := before.takeover(w.name)
+		first.Terms = w.terms
+		err = w.append(ctx, first)
 	}
 	if err == nil { // a run that was paused may have taken a place that pruning had freed
 		err = w.checkOwner(ctx)
@@ -229,9 +252,12 @@ func (w *writer) takeOver(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	w.round = w.last.Round
-	if _, err := w.findRound(ctx); err != nil {
+	w.round = max(w.round, w.last.Round)
+	if _, err := w.findRound(ctx); err != nil { // the last writer may have gone on meanwhile
 		return err
+	}
+	if w.terms.Keep == 0 {
+		w.Notify("the backup's last run did not record its --keep, so every instant stays until a run is given one")
 	}
 	left := []string{filesOf(w.last.Number)}
 	if before.Copying != 0 {
@@ -318,7 +344,7 @@ func (w *writer) append(ctx context.Context, e entry) error {
 	if err != nil {
 		return err
 	}
-	for pause := firstPause; ; pause = min(2*pause, longestPause, w.Every) {
+	for pause := firstPause; ; pause = min(2*pause, longestPause, w.terms.Every) {
 		err := w.create(ctx, entryName(e.Number), text)
 		if err == nil {
 			break
@@ -329,6 +355,9 @@ func (w *writer) append(ctx context.Context, e entry) error {
 		_ = wait.For(ctx, pause) // the next call sees that ctx has ended
 	}
 	w.last, w.last.sha256 = e, sum
+	if e.MissingSources == nil {
+		w.covered = e.Time
+	}
 	if err := writeJSON(ctx, w.store, latestName, continuousFormat, latest{w.id, e.Number}); err != nil && ctx.Err() == nil {
 		w.Notify(fmt.Sprintf("could not note the latest entry: %v", err)) // the next makes up for it
 	}

@@ -35,7 +35,7 @@ func (w *writer) planCopies(e *entry) []string {
 			e.adopt(whole, &w.copying.of)
 		}
 	}
-	due := e.dueForCopies(w.Keep)
+	due := e.dueForCopies(w.terms.keepForCopies())
 	e.Copying = 0
 	if due != nil {
 		e.Copying = e.Number
@@ -79,7 +79,7 @@ func (w *writer) beginCopies(ctx context.Context) {
 		}
 		if err := group.Wait(); err != nil && ctx.Err() == nil {
 			w.Notify(fmt.Sprintf("a fresh copy has failed, and will be tried again: %v", err))
-			_ = wait.For(ctx, min(longestPause, w.Keep/copiesPerKeep)) // so that it does not take all of the cluster's time
+			_ = wait.For(ctx, min(longestPause, w.terms.keepForCopies()/copiesPerKeep)) // so that it does not take all of the cluster's time
 		}
 		c.tables = slices.DeleteFunc(copies, func(t Table) bool { return t.Parts == nil })
 	})

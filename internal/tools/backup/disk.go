@@ -61,6 +61,20 @@ func (d *disk) List(_ context.Context, folder, after string) (names []string, _ 
 	return names, err
 }
 
+func (d *disk) Sizes(ctx context.Context, folder, after string) (map[string]int64, error) {
+	names, err := d.List(ctx, folder, after)
+	sizes := map[string]int64{}
+	for _, name := range names {
+		size, failed := d.Size(ctx, name)
+		if failed == nil {
+			sizes[name] = size
+		} else if !errors.Is(failed, fs.ErrNotExist) {
+			return nil, failed
+		}
+	}
+	return sizes, err
+}
+
 func (d *disk) Prepare(_ context.Context, drafts string) error {
 	d.drafts = d.root + drafts
 	if err := os.MkdirAll(d.drafts, private); err != nil {

@@ -26,6 +26,8 @@ type entry struct {
 	Writer   string `json:"writer"` // the run that wrote it
 	// Takeover says that a run begins here. Such an entry has no files, and repeats the instant before it, if there is one.
 	Takeover bool `json:"takeover,omitempty"`
+	// Terms are those of the run that wrote it. Release 0.6 wrote none.
+	Terms terms `json:"terms,omitzero"`
 
 	Round      uint64           `json:"round,omitempty"`
 	Snapshot   string           `json:"snapshot,omitempty"`
@@ -118,7 +120,7 @@ func (e *entry) needs() uint64 {
 // successor returns the next entry, but for its instant.
 func (e *entry) successor(writer string) entry {
 	reached := slices.MaxFunc([]time.Time{e.Reached, e.Time}, time.Time.Compare)
-	return entry{Backup: e.Backup, Number: e.Number + 1, Previous: e.sha256, Writer: writer, Reached: reached, Copying: e.Copying, retention: e.retention}
+	return entry{Backup: e.Backup, Number: e.Number + 1, Previous: e.sha256, Writer: writer, Terms: e.Terms, Reached: reached, Copying: e.Copying, retention: e.retention}
 }
 
 // takeover returns the entry with which a run begins.

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"slices"
 	"time"
+
+	"github.com/quarrytide/tidemark/client"
 )
 
 // The files and folders of a continuous backup, beside its manifest.
@@ -248,8 +250,12 @@ func (j journal) verify(ctx context.Context, ids Identities) (Summary, error) {
 	}
 	kept, _ := slices.BinarySearch(numbers, head.Oldest)
 	m, err := j.manifestAt(ctx, head, func(string) bool { return true })
+	var settings client.Settings
+	if err == nil {
+		err = head.Settings.readJSON(ctx, j.store, ids, &settings)
+	}
 	s := m.summary(true)
-	s.Spans = spansOf(moments[kept:])
+	s.Spans, s.Withheld = spansOf(moments[kept:]), settings.Withheld
 	return s, err
 }
 

@@ -17,12 +17,14 @@ func journalOf(t *testing.T, seconds ...int) journal {
 	j := journal{diskAt(t.TempDir()), "b"}
 	must.Do(j.Prepare(t.Context(), draftsFolder))
 	w := writer{journal: j, last: entry{Backup: j.id}}
+	settings, _, err := wrap(continuousFormat, struct{}{})
+	must.Do(err)
 	for _, n := range seconds {
 		e := w.last.takeover("w")
 		if n != 0 {
 			e = w.last.successor("w")
 			e.moment = moment{second(n), 10 * time.Second}
-			e.Settings = settingsFile{e.mark(), must.Get(writeFileOf(t.Context(), j.store, filesOf(e.Number)+"settings", nil))}
+			e.Settings = settingsFile{e.mark(), must.Get(writeFileOf(t.Context(), j.store, filesOf(e.Number)+"settings", settings))}
 			e.retain(retention{})
 		}
 		must.Do(w.append(t.Context(), e))
@@ -105,4 +107,27 @@ func FuzzEntry(f *testing.F) {
 			t.Error("an entry passes without its files")
 		}
 	})
+}
+
+func TestARunKeepsWhatTheLastOneKept(t *testing.T) {
+	const long = 90 * 24 * time.Hour
+	recorded := entry{Terms: terms{Every: time.Second, Keep: long, LeaseSeconds: 7}, retention: retention{1, 1}}
+	must.Equal(t, "a new backup", must.Get(terms{}.after(&entry{})), terms{Every: DefaultInterval, Keep: DefaultKeep})
+	must.Equal(t, "a run without flags", must.Get(terms{}.after(&recorded)), recorded.Terms)
+	must.Equal(t, "a run with one", must.Get(terms{Keep: time.Hour}.after(&recorded)), terms{Every: time.Second, Keep: time.Hour, LeaseSeconds: 7})
+	if _, err := (terms{Every: 2 * long}).after(&recorded); err == nil {
+		t.Error("an interval may be longer than what is kept")
+	}
+
+	j := journalOf(t, 0, 100, 110, 1e8) // as release 0.6 wrote it
+	head := must.Get(j.head(t.Context()))
+	unknown := must.Get(terms{}.after(&head))
+	p := pruner{journal: j, keep: unknown.Keep}
+	must.Do(p.propose(t.Context(), head, second(1e8)))
+	must.Equal(t, "the interval, and what may go", []any{unknown.Every, p.kept()}, []any{10 * time.Second, retention{}})
+}
+
+func TestAnEntryOfRelease06IsOfTheClusterThatHasHeardOfItsRound(t *testing.T) {
+	e := entry{Round: 9}
+	must.Equal(t, "a clone from round 8, and the original", []bool{e.isOf("clone", 8), e.isOf("original", 9)}, []bool{false, true})
 }

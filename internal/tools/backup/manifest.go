@@ -62,6 +62,11 @@ type TablePart struct {
 	SealedKey []byte          `json:"sealed_first_key,omitempty"`
 }
 
+// storedParts returns those of its copy and its changes that have files.
+func (t Table) storedParts() []TablePart {
+	return slices.DeleteFunc(slices.Concat(t.Parts, slices.Concat(t.changes...)), func(p TablePart) bool { return p.Rows == 0 })
+}
+
 func (p TablePart) checkSize(ctx context.Context, s store) error {
 	if p.Rows == 0 {
 		return nil
@@ -147,6 +152,8 @@ type Summary struct {
 	MissingSources []string                `json:"missing_sources,omitempty"`
 	// Spans are the times that a continuous backup covers. Only [Verify] gives them.
 	Spans []Span `json:"spans,omitempty"`
+	// Withheld are the grants that it lacks. Only [Verify] gives them.
+	Withheld []client.WithheldGrant `json:"withheld,omitempty"`
 }
 
 func (m Manifest) summary(finished bool) Summary {

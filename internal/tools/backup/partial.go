@@ -65,7 +65,7 @@ func (t *taking) begin(ctx context.Context, snapshot string) (plan, error) {
 	if err != nil {
 		return plan{}, err
 	}
-	noteWithheld(t.Notify, backup.Settings)
+	NoteWithheld(t.Notify, backup.Settings.Withheld)
 	return newPlan(backup, t.EncryptTo)
 }
 

@@ -10,7 +10,7 @@ import (
 // pruner works beside the rounds. It proposes what to keep, and deletes only what an entry has already said is not needed.
 type pruner struct {
 	journal
-	keep   time.Duration
+	keep   time.Duration // zero for ever
 	notify func(string)
 	heads  chan entry // has the last entry, unless that has been seen
 
@@ -55,6 +55,9 @@ func (p *pruner) run(ctx context.Context) {
 // propose finds the last instant at or before the horizon, which a restore at that time takes.
 // The horizon goes by the earlier of two clocks, so that one which leaps ahead deletes nothing.
 func (p *pruner) propose(ctx context.Context, head entry, now time.Time) error {
+	if p.keep == 0 {
+		return nil
+	}
 	if head.Time.Before(now) {
 		now = head.Time
 	}

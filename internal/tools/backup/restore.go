@@ -231,7 +231,7 @@ func (r *restoring) begin(ctx context.Context) (err error) {
 	case r.partial || isPartial(r.backup.Snapshot):
 		r.Notify("grants and schedules come back without the tables that are left out, and a later restore will not add them")
 	}
-	noteWithheld(r.Notify, r.settings)
+	NoteWithheld(r.Notify, r.settings.Withheld)
 	r.settings.Withheld = nil
 	if r.backup.Drops == nil {
 		r.endNamesWithoutTables()

@@ -23,6 +23,7 @@ const partTries = 3
 // takeRound stores the next instant, and adds its entry.
 func (w *writer) takeRound(ctx context.Context) error {
 	began := time.Now()
+	w.beginAudit(ctx)
 	instant, err := w.Client.BeginRound(ctx, w.id, client.RoundRequest{Round: w.round, LeaseSeconds: w.LeaseSeconds})
 	if err == nil {
 		err = w.checkLocation(ctx)
@@ -30,8 +31,9 @@ func (w *writer) takeRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	w.awaitAudit(ctx)
 	e := w.last.successor(w.name)
-	e.Round, e.Snapshot, e.SnapshotTS, e.moment = w.round, instant.Snapshot, instant.SnapshotTS, moment{instant.SnapshotTime, w.Every}
+	e.Round, e.Snapshot, e.SnapshotTS, e.moment = w.round, instant.Snapshot, instant.SnapshotTS, moment{instant.SnapshotTime, w.terms.Every}
 	e.MissingSources = instant.MissingSources
 	if !slices.Equal(e.MissingSources, w.last.MissingSources) || w.last.Takeover {
 		w.noteMissing(e.MissingSources)
@@ -40,6 +42,9 @@ func (w *writer) takeRound(ctx context.Context) error {
 	settings, err := w.storeInstant(ctx, &e, instant, folder)
 	if err == nil {
 		err = w.EncryptTo.sealChecksums(&e)
+	}
+	if err == nil {
+		err = w.checkCluster()
 	}
 	if err == nil { // again, since whole copies may have taken hours
 		err = w.checkLocationPatiently(ctx)
@@ -56,21 +61,21 @@ func (w *writer) takeRound(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	w.settings, report.Seconds = settings, time.Since(began).Seconds()
+	w.settings, w.auditor.lost, report.Seconds = settings, nil, time.Since(began).Seconds()
 	w.noteCopies(instant, due)
 	w.pruner.note(w.last)
-	w.Covered(report)
+	w.report(report)
 	return nil
 }
 
 func (w *writer) noteMissing(sources []string) {
 	for _, name := range sources {
-		w.Notify(fmt.Sprintf("the tables of source %q are left out until it has a whole state", name))
+		w.Notify(fmt.Sprintf("the tables of source %q are left out until it has a whole state, and the backup counts as behind meanwhile", name))
 	}
 }
 
 func reportOf(e *entry) Round {
-	r := Round{SnapshotTS: e.SnapshotTS, SnapshotTime: e.Time, Copied: []string{}}
+	r := Round{SnapshotTS: e.SnapshotTS, SnapshotTime: e.Time, Copied: []string{}, MissingSources: e.MissingSources}
 	for _, l := range e.Tables {
 		rows, _, fileBytes := sumOf(l.Changes)
 		if l.Copy != nil && l.Rows > 0 {
@@ -89,12 +94,12 @@ func (w *writer) storeInstant(ctx context.Context, e *entry, instant client.Back
 		return nil, err
 	}
 	if !bytes.Equal(settings, w.settings) {
-		noteWithheld(w.Notify, instant.Settings)
+		NoteWithheld(w.Notify, instant.Settings.Withheld)
 	}
 	e.Settings, e.Tables = w.last.Settings, make([]link, len(instant.Tables))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(partsAtOnce)
-	if !bytes.Equal(settings, w.settings) || e.isStale(e.Settings.mark, w.Keep) {
+	if !bytes.Equal(settings, w.settings) || w.auditor.lost[theSettings] || e.isStale(e.Settings.mark, w.terms.keepForCopies()) {
 		group.Go(func() error {
 			sealed, err := w.EncryptTo.seal(settings)
 			if err != nil {
@@ -120,7 +125,7 @@ func (w *writer) storeTable(ctx context.Context, s saving, at mark) (link, error
 	l := link{Name: s.table.Definition.Name, SnapshotTS: s.timestamp(), Source: s.table.Source, totals: totals{Rows: s.table.Rows, Bytes: s.table.Bytes}}
 	checksum, err := client.ParseChecksum(s.table.Checksum)
 	l.Checksum, l.Estimated = checksum, err != nil
-	if before := w.last.link(l.Name); before != nil && s.table.Rows > 0 {
+	if before := w.last.link(l.Name); before != nil && s.table.Rows > 0 && !w.auditor.lost[l.Name] {
 		changes, err := s.changes(ctx, w.last.Snapshot, before.SnapshotTS)
 		if _, unknown := errors.AsType[unknownChanges](err); !unknown {
 			l.follow(before, changes)

@@ -25,6 +25,8 @@ type store interface {
 	Has(ctx context.Context, name string) (bool, error)
 	// List returns, in order, the files at any depth of a folder whose names come after one. The folder need not exist.
 	List(ctx context.Context, folder, after string) ([]string, error)
+	// Sizes is like List, and gives the size of each.
+	Sizes(ctx context.Context, folder, after string) (map[string]int64, error)
 
 	// Prepare comes before any write. Files are drafted in the folder that it names, and writes fail once that has gone.
 	Prepare(ctx context.Context, drafts string) error
@@ -104,6 +106,15 @@ func (b inBucket) List(ctx context.Context, folder, after string) (names []strin
 		names = append(names, o.Name)
 	}
 	return names, err
+}
+
+func (b inBucket) Sizes(ctx context.Context, folder, after string) (map[string]int64, error) {
+	objects, err := b.ListAfter(ctx, folder, after)
+	sizes := map[string]int64{}
+	for _, o := range objects {
+		sizes[o.Name] = o.Size
+	}
+	return sizes, err
 }
 
 func (b inBucket) Prepare(ctx context.Context, _ string) error { return b.CheckConditions(ctx) }

@@ -26,14 +26,17 @@ func Verify(ctx context.Context, location string, ids Identities) (Summary, erro
 	if m.Continuous != nil {
 		return journal{s, m.Continuous.ID}.verify(ctx, ids)
 	}
-	if _, err := m.readKeys(ctx, s, ids); err != nil {
+	keys, err := m.readKeys(ctx, s, ids)
+	if err != nil {
 		return Summary{}, err
 	}
+	summary := m.summary(true)
+	summary.Withheld = keys.Withheld
 	var parts []TablePart
 	for _, t := range m.Tables {
 		parts = append(parts, t.Parts...)
 	}
-	return m.summary(true), each(ctx, parts, func(ctx context.Context, p *TablePart) error { return p.check(ctx, s, ids) })
+	return summary, each(ctx, parts, func(ctx context.Context, p *TablePart) error { return p.check(ctx, s, ids) })
 }
 
 // each does something to several items at once, until that fails.

@@ -68,6 +68,13 @@ func describeBackup(s backup.Summary) string {
 	return text
 }
 
+func kindOf(s backup.Summary) string {
+	if s.MissingSources != nil {
+		return "an undamaged backup of "
+	}
+	return "a whole backup of "
+}
+
 func describeTables(s backup.Summary) string {
 	if len(s.Tables) == 0 {
 		return "a cluster without tables"
@@ -95,7 +102,8 @@ Several machines share a backup with --shard and the same --name. In a bucket or
 the last of them finishes it. Otherwise copy their folders into one, and run backup on that.
 
 With --continuous it runs until it is stopped. It adds the changes at each interval, takes whole
-copies as it needs them, and deletes what --keep no longer needs. Run again, it goes on.
+copies as it needs them, and deletes what --keep no longer needs. Run again, it goes on,
+with the last run's --every, --keep and --lease unless they are given.
 If two run at once, the later takes over, and the earlier fails.`,
 		Example: `  tidemark backup /backups/0105
   tidemark backup s3://backups/0105 --name 0105 --shard 2/8
@@ -127,7 +135,10 @@ If two run at once, the later takes over, and the earlier fails.`,
 		if err != nil || continuous.on {
 			return err
 		}
-		return flags.report(cmd, "backed up", summary, summary)
+		if err := flags.report(cmd, "backed up", summary, summary); err != nil || !summary.Finished || summary.MissingSources == nil {
+			return err
+		}
+		return fmt.Errorf("the backup can be restored, but lacks the sources %q: take another once 'tidemark sources' shows that they are following", summary.MissingSources)
 	}
 	return cmd
 }
@@ -178,11 +189,12 @@ func (v *verifyCommand) runOnBackup(cmd *cobra.Command, location string) error {
 	if err != nil {
 		err, summary.Spans = fmt.Errorf("%s is not a whole backup, or cannot be checked: %w", location, err), nil
 	}
+	backup.NoteWithheld(func(note string) { cmd.PrintErrln(note) }, summary.Withheld)
 	if v.json {
 		return errors.Join(err, printJSON(cmd.OutOrStdout(), folderVerdict{Folder: location, OK: err == nil, CheckedBy: bySHA256, Partial: summary.Partial, Spans: summary.Spans,
 			Sources: summary.Sources, MissingSources: summary.MissingSources}))
 	} else if err == nil {
-		_, err = fmt.Fprint(cmd.OutOrStdout(), "a whole backup of ", describeBackup(summary), "\n", describeSpans(summary.Spans))
+		_, err = fmt.Fprint(cmd.OutOrStdout(), kindOf(summary), describeBackup(summary), "\n", describeSpans(summary.Spans))
 	}
 	return err
 }

@@ -23,7 +23,9 @@ type longDuration time.Duration
 func (*longDuration) Type() string { return "duration" }
 
 func (d *longDuration) String() string {
-	if time.Duration(*d)%day == 0 {
+	if *d == 0 {
+		return "0"
+	} else if time.Duration(*d)%day == 0 {
 		return fmt.Sprintf("%dd", time.Duration(*d)/day)
 	}
 	return time.Duration(*d).String()
@@ -49,26 +51,28 @@ func (d *longDuration) Set(text string) error {
 type continuousFlags struct {
 	on          bool
 	every, keep longDuration
+	movedTo     string
 }
 
 func addContinuousFlags(cmd *cobra.Command) *continuousFlags {
-	f := &continuousFlags{every: longDuration(backup.DefaultInterval), keep: longDuration(backup.DefaultKeep)}
+	f := &continuousFlags{}
 	cmd.Flags().BoolVar(&f.on, "continuous", false, "run until stopped, and add the changes at each interval")
-	cmd.Flags().Var(&f.every, "every", "with --continuous, the interval between instants")
-	cmd.Flags().Var(&f.keep, "keep", "with --continuous, for how long an instant can be restored")
+	cmd.Flags().Var(&f.every, "every", "with --continuous, the interval between instants (default: as in the last run, or 1m)")
+	cmd.Flags().Var(&f.keep, "keep", "with --continuous, for how long an instant can be restored (default: as in the last run, or 35d)")
+	cmd.Flags().StringVar(&f.movedTo, "moved-to", "", "with --continuous, go on although the cluster has moved, and now has this `name`")
 	return f
 }
 
 func (f *continuousFlags) check(cmd *cobra.Command) error {
 	switch changed := cmd.Flags().Changed; {
-	case !f.on && (changed("every") || changed("keep")):
-		return usageErrorf("--every and --keep need --continuous")
+	case !f.on && (changed("every") || changed("keep") || changed("moved-to")):
+		return usageErrorf("--every, --keep and --moved-to need --continuous")
 	case f.on && (changed("shard") || changed("name")):
 		return usageErrorf("a continuous backup has one writer and no name: leave out --shard and --name")
-	case time.Duration(f.every) < time.Second || time.Duration(f.every) > 365*day:
+	case changed("every") && (time.Duration(f.every) < time.Second || time.Duration(f.every) > 365*day):
 		return usageErrorf("--every must be from 1s to 365d")
-	case f.keep < f.every:
-		return usageErrorf("--keep must be at least --every, which is %v", &f.every)
+	case changed("keep") && f.keep < max(f.every, longDuration(time.Second)):
+		return usageErrorf("--keep must be at least --every")
 	}
 	return nil
 }
@@ -84,9 +88,12 @@ func (f *continuousFlags) run(cmd *cobra.Command, job backup.Job, asJSON bool) e
 		if len(r.Copied) > 0 {
 			what += fmt.Sprintf(" and whole copies of %.200s", strings.Join(r.Copied, ", "))
 		}
+		if r.MissingSources != nil {
+			what += ", without the sources " + strings.Join(r.MissingSources, ", ")
+		}
 		job.Notify(fmt.Sprintf("covered %s: %s, %s in %.1f s", backup.FormatTime(r.SnapshotTime), what, display.Size(r.FileBytes), r.Seconds))
 	}
-	return backup.Continue(cmd.Context(), job, backup.Pace{Every: time.Duration(f.every), Keep: time.Duration(f.keep), Covered: covered})
+	return backup.Continue(cmd.Context(), job, backup.Pace{Every: time.Duration(f.every), Keep: time.Duration(f.keep), MovedTo: f.movedTo, Covered: covered})
 }
 
 func describeSpans(spans []backup.Span) (text string) {
