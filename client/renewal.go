@@ -55,12 +55,12 @@ func (p *Patience) Allows(err error) bool {
 }
 
 // SameBytes reports whether two exports, both described while they were active, are one file. A snapshot's name can be used again,
-// and a key's grant can change, so the same request does not prove that.
+// and a key's grant can change, so the same request does not prove that. Nor does the same checksum, which two slices of regular rows often have.
 func (e Export) SameBytes(other Export) bool {
 	file := func(e Export) []any {
-		return []any{e.Table, e.Format, e.Encoder, e.SnapshotTS, e.SinceTS, e.Rows, e.Bytes, e.Parts, e.Checksum, e.Schema}
+		return []any{e.Table, e.Format, e.Encoder, e.SnapshotTS, e.SinceTS, e.SliceID, e.Rows, e.Bytes, e.Parts, e.Checksum, e.Schema}
 	}
-	return !e.Preparing() && reflect.DeepEqual(file(e), file(other))
+	return e.SliceID != "" && reflect.DeepEqual(file(e), file(other))
 }
 
 // RenewalOf returns the [Renewal] for the exports of a request. It asks for the same snapshot, even if the request names a schedule that has moved on.

@@ -28,6 +28,15 @@ func TestRenewalsThatBringNothingComeToAnEnd(t *testing.T) {
 	}
 }
 
+func TestEqualTotalsDoNotMakeTwoExportsOneFile(t *testing.T) {
+	of := func(slice string) client.Export {
+		return client.Export{State: "active", Table: "ledger", SnapshotTS: 7, Rows: 1, Bytes: 9, Checksum: "00000000000000ab", SliceID: slice}
+	}
+	must.Equal(t, "one slice", of("a").SameBytes(of("a")), true)
+	must.Equal(t, "two slices", of("a").SameBytes(of("b")), false)
+	must.Equal(t, "slices that no node has named", of("").SameBytes(of("")), false)
+}
+
 func TestARenewalThatIsCancelledLeavesNoExport(t *testing.T) {
 	for _, when := range []string{"before the request", "before the answer", "while the cluster is silent"} {
 		fakecluster.Simulate(t, func(t *testing.T) {

@@ -128,6 +128,10 @@ type Export struct {
 	// KeyRevision counts the changes to its owner's key so far, and so tells a partner that its grant may have changed. Lists and ended exports leave it out.
 	KeyRevision uint32 `json:"key_revision,omitempty"`
 
+	// SliceID is opaque. Two exports of one table and instant that share it have the same rows, which equal checksums do not show.
+	// Lists, and exports that are preparing or have ended, leave it out, and so do nodes up to release 0.6.
+	SliceID string `json:"slice_id,omitempty"`
+
 	// Schema describes the exported columns, and Where is as the request gave it. Lists and ended exports leave them out.
 	Schema *Table      `json:"schema,omitempty"`
 	Where  []Condition `json:"where,omitempty"`

@@ -1961,6 +1961,7 @@ components:
         rows: {$ref: "#/components/schemas/Count"}
         bytes: {$ref: "#/components/schemas/Count"}
         checksum: {$ref: "#/components/schemas/Checksum"}
+        slice_id: {type: string, description: "Opaque. Two exports of one table and instant that share it have the same rows, which equal checksums do not show. Only an active export has it, and lists leave it out."}
         encoder: {type: string, description: "What makes Parquet or compressed text, with its version. The bytes are then those of all parts, or of the compressed file."}
         text_bytes: {type: integer, description: "With an encoder, the length of the text that the checksum is of. For Parquet that is NDJSON. Absent if it is 0."}
         parts: {type: integer, minimum: 1, description: How many an export with an encoder has.}

@@ -102,7 +102,7 @@ func (c *Cluster) createExport(_ http.ResponseWriter, r *http.Request) any {
 	}
 	e := &export{repeat: repeat, content: bytes.Join(c.pieces, nil)}
 	e.Export = client.Export{
-		ID: rand.Text(), Table: req.Table, Format: req.Format, State: "active", Schema: new(c.table),
+		ID: rand.Text(), Table: req.Table, Format: req.Format, State: "active", Schema: new(c.table), SliceID: "whole",
 		SnapshotTS: client.Timestamp(len(c.exports) + 1), ExpiresAt: time.Now().Add(time.Hour),
 		Rows: int64(bytes.Count(e.content, []byte("\n"))), Bytes: int64(len(e.content)),
 		Checksum: client.FormatChecksum(schema.Checksum(e.content)),

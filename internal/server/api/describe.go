@@ -58,6 +58,9 @@ func (s *server) describeInFull(c *call, e *meta.Export, usage *meta.Usage) clie
 	}
 	described.S3 = s.s3Access(c.view, e)
 	described.Schema = schemaOf(c.view, e)
+	if e.Sized() {
+		described.SliceID = s.signer.SliceID(e)
+	}
 	if i := slices.IndexFunc(c.view.Keys, func(k meta.Key) bool { return k.ID == e.Owner }); i >= 0 {
 		described.KeyRevision = c.view.Keys[i].Revision
 	}

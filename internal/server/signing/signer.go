@@ -31,9 +31,9 @@ var (
 // Signer holds the signing keys. Every node derives the same keys
 // from the cluster's secret, one for each purpose.
 type Signer struct {
-	urlKey, tokenKey, adminKey, s3Key []byte
-	initProof                         string  // what POST /v1/init takes as its bearer
-	other                             *Signer // of a secret that is accepted too, or nil
+	urlKey, tokenKey, adminKey, s3Key, sliceKey []byte
+	initProof                                   string  // what POST /v1/init takes as its bearer
+	other                                       *Signer // of a secret that is accepted too, or nil
 }
 
 // New derives the keys from the cluster's secret.
@@ -43,6 +43,7 @@ func New(secret []byte) Signer {
 		tokenKey:  hmacOf(secret, []byte("resume token")),
 		adminKey:  hmacOf(secret, []byte("first admin key")),
 		s3Key:     hmacOf(secret, []byte("s3 secret")),
+		sliceKey:  hmacOf(secret, []byte("slice id")),
 		initProof: InitProof(secret),
 	}
 }
@@ -67,6 +68,11 @@ func IsProof(bearer string) bool {
 // KeyText returns text like that of [crypto/rand.Text], for the secret of an API key. Any node can make it again from the seed.
 func (s Signer) KeyText(seed string) string {
 	return base32.StdEncoding.EncodeToString(hmacOf(s.adminKey, []byte(seed)))[:26]
+}
+
+// SliceID names the rows and columns that an export takes from its instant. It is keyed, since a partner could otherwise test guesses at its grant's conditions.
+func (s Signer) SliceID(e *meta.Export) string {
+	return hex.EncodeToString(hmacOf(s.sliceKey, fmt.Appendf(nil, "%d %x", e.Table, e.RecipeID()))[:16])
 }
 
 func hmacOf(key, message []byte) []byte {

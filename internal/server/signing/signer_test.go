@@ -81,3 +81,20 @@ func FuzzTokenRoundTrip(f *testing.F) {
 }
 
 var testSecret = []byte("a secret for tests only")
+
+func TestASliceIDTellsSlicesApartAndNeedsTheSecret(t *testing.T) {
+	s, slice := New(testSecret), &meta.Export{ID: "a", Table: 1, Recipe: &meta.Recipe{ID: "one"}}
+	id := s.SliceID(slice)
+	if again := s.SliceID(&meta.Export{ID: "b", Table: 1, Recipe: slice.Recipe}); again != id {
+		t.Errorf("one slice has the ids %s and %s", id, again)
+	}
+	for name, other := range map[string]string{
+		"another slice":   s.SliceID(&meta.Export{Table: 1, Recipe: &meta.Recipe{ID: "two"}}),
+		"the whole table": s.SliceID(&meta.Export{Table: 1}),
+		"another secret":  New([]byte("another secret")).SliceID(slice),
+	} {
+		if other == id {
+			t.Errorf("%s gives the same id", name)
+		}
+	}
+}

@@ -56,28 +56,45 @@ type Copy struct {
 	Tables       []Table                `json:"tables"`
 }
 
-// Table describes one table of a copy. Bytes and Checksum are its export's.
+// Table describes one table of a copy. Bytes, Checksum and SliceID are its export's.
 type Table struct {
 	Table    string        `json:"table"`
 	Rows     int64         `json:"rows"`
 	Bytes    int64         `json:"bytes"`
 	Checksum string        `json:"checksum"`
+	SliceID  string        `json:"slice_id,omitempty"`
 	Schema   *client.Table `json:"schema,omitempty"`
+}
+
+// Resembles reports whether two tables have the same name, columns and totals. Their rows may still differ, since changes can cancel in a checksum.
+func (t Table) Resembles(other Table) bool {
+	t.SliceID = other.SliceID
+	return reflect.DeepEqual(t, other)
+}
+
+// Is reports whether two tables of one instant are known to have the same rows. A grant can change, so that takes the same slice.
+func (t Table) Is(other Table) bool {
+	return t.SliceID != "" && t.SliceID == other.SliceID && t.Resembles(other)
+}
+
+// MayStandFor reports whether a target that holds the copy need not publish another, once their rows have been found to be the same.
+// A snapshot is always published once, since readers go by its name.
+func (c Copy) MayStandFor(next Copy) bool {
+	return next.Snapshot == "" || next.SnapshotTS == c.SnapshotTS
 }
 
 func copyOf(id string, exports []client.Export) Copy {
 	first := exports[0]
 	c := Copy{ID: id, SnapshotTS: first.SnapshotTS, SnapshotTime: first.SnapshotTime, Snapshot: first.Snapshot, LateSeconds: first.LateSeconds, Source: first.Source}
 	for _, e := range exports {
-		c.Tables = append(c.Tables, Table{e.Table, e.Rows, e.Bytes, e.Checksum, e.Schema})
+		c.Tables = append(c.Tables, Table{e.Table, e.Rows, e.Bytes, e.Checksum, e.SliceID, e.Schema})
 	}
 	return c
 }
 
-// has reports whether the copy has a table of some instant. The instant is needed, since a checksum misses changes that cancel,
-// and so is the rest, since a grant can change.
+// has reports whether the copy is known to have a table of some instant.
 func (c Copy) has(instant client.Timestamp, table Table) bool {
-	return c.SnapshotTS == instant && slices.ContainsFunc(c.Tables, func(t Table) bool { return reflect.DeepEqual(t, table) })
+	return c.SnapshotTS == instant && slices.ContainsFunc(c.Tables, table.Is)
 }
 
 func (c Copy) sameAs(other Copy) bool {
@@ -91,7 +108,7 @@ func haveOneGrant(earlier, later []client.Export) bool {
 	if later[0].KeyRevision > earlier[0].KeyRevision {
 		return false
 	} else if c.SnapshotTS == other.SnapshotTS {
-		return c.sameAs(other)
+		return slices.EqualFunc(c.Tables, other.Tables, func(a, b Table) bool { return a.Is(b) || a.Resembles(b) && (a.SliceID == "" || b.SliceID == "") })
 	}
 	return slices.EqualFunc(c.Tables, other.Tables, func(a, b Table) bool { return reflect.DeepEqual(a.Schema, b.Schema) })
 }

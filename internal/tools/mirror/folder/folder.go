@@ -171,7 +171,7 @@ func (t *Target) Intact(ctx context.Context) (bool, error) {
 // isIntact reports whether the current copy has a table as it was written, and in the form that is wanted now.
 func (t *Target) isIntact(ctx context.Context, e Entry) bool {
 	intact, known := t.intact[e.File]
-	if known || e.File != t.fileOf(t.held.SnapshotTS, e.Table) {
+	if known || e.Format != t.options.Format || filepath.Ext(e.File) != filepath.Ext(t.fileOf(t.held.SnapshotTS, e.Table, pull.Sums{})) {
 		return intact
 	}
 	err := pull.CheckSHA256(ctx, t.copyDir(t.name)+e.File, e.SHA256)

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -35,7 +34,7 @@ func (t *Target) Take(ctx context.Context, order *mirror.Order) (mirror.Copy, er
 	if err != nil {
 		return mirror.Copy{}, err
 	}
-	if next.Snapshot == "" && slices.EqualFunc(next.Tables, t.held.Tables, sameRows) {
+	if t.held.MayStandFor(order.Copy) && slices.EqualFunc(next.Tables, t.held.Tables, sameRows) {
 		if intact, err := t.Intact(ctx); intact || err != nil {
 			return t.held.copy(), err
 		}
@@ -47,7 +46,7 @@ func (t *Target) Take(ctx context.Context, order *mirror.Order) (mirror.Copy, er
 }
 
 func sameRows(a, b Entry) bool {
-	return a.TextSHA256 == b.TextSHA256 && reflect.DeepEqual(a.Table, b.Table)
+	return a.TextSHA256 == b.TextSHA256 && a.Resembles(b.Table)
 }
 
 // checkFit refuses, before anything is fetched, tables that cannot have their names in a folder.
@@ -56,7 +55,7 @@ func (t *Target) checkFit(c mirror.Copy) error {
 		if err := schema.CheckTableName(table.Table); err != nil {
 			return err
 		}
-		if first, _, _ := strings.Cut(t.fileOf(c.SnapshotTS, table), "/"); strings.EqualFold(first, client.ManifestName) {
+		if first, _, _ := strings.Cut(t.fileOf(c.SnapshotTS, table, pull.Sums{}), "/"); strings.EqualFold(first, client.ManifestName) {
 			return fmt.Errorf("%w: the folder for table %q would have the manifest's name, so take it with --format csv", mirror.ErrUnfit, table.Table)
 		}
 	}
@@ -65,9 +64,9 @@ func (t *Target) checkFit(c mirror.Copy) error {
 
 // fileOf returns the path of a table's file within a copy. Readers of Parquet open a file several times, and so its name changes with its rows:
 // one that came by way of the link finds it missing, and never gets another file's bytes.
-func (t *Target) fileOf(instant client.Timestamp, table mirror.Table) string {
+func (t *Target) fileOf(instant client.Timestamp, table mirror.Table, sums pull.Sums) string {
 	if t.options.Format == "parquet" {
-		return fmt.Sprintf("%s/%s-%s.parquet", table.Table, instant, table.Checksum)
+		return fmt.Sprintf("%s/%s-%.16s.parquet", table.Table, instant, sums.Export)
 	}
 	return pull.Job{Request: client.ExportRequest{Table: table.Table, Format: t.options.Format}, Container: t.container()}.FileName()
 }
@@ -108,7 +107,7 @@ func (t *Target) gather(ctx context.Context, order *mirror.Order, next *Manifest
 	for n, i := range lacking {
 		table, file := order.Copy.Tables[i], &staged[n]
 		next.Tables[i] = Entry{
-			Table: table, Format: t.options.Format, File: t.fileOf(next.SnapshotTS, table), SHA256: file.Sums.File, TextSHA256: file.Sums.Export,
+			Table: table, Format: t.options.Format, File: t.fileOf(next.SnapshotTS, table, file.Sums), SHA256: file.Sums.File, TextSHA256: file.Sums.Export,
 		}
 		sources[i] = source{file.Path, file}
 	}

@@ -139,7 +139,7 @@ func sha256Of(data []byte) string {
 
 func (t *table) isOurs() bool { return len(t.copy.Tables) > 0 }
 
-// holds reports whether readers find just that table of an instant.
+// holds reports whether readers find just what a sync wrote under that description.
 func (t *table) holds(instant client.Timestamp, want mirror.Table) bool {
 	return t.isOurs() && t.altered == nil && t.copy.SnapshotTS == instant && reflect.DeepEqual(t.copy.Tables[0], want)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -24,7 +23,9 @@ type draft struct {
 	Version    int64            `json:"version"`
 	SnapshotTS client.Timestamp `json:"snapshot_ts,string"`
 	Table      mirror.Table     `json:"table"`
-	Files      []file           `json:"files"`
+	// Export is the ID of the last one that it was filled from.
+	Export string `json:"export,omitempty"`
+	Files  []file `json:"files"`
 	// From is the start of the piece in which the files end, or the end of the last one.
 	From client.Position `json:"from"`
 }
@@ -48,11 +49,13 @@ func (t *Target) take(ctx context.Context, order *mirror.Order) error {
 	if err != nil {
 		return err
 	}
-	lacks := func(i int) bool { return !tables[i].holds(next.SnapshotTS, next.Tables[i]) }
+	lacks := func(i int) bool {
+		return !tables[i].holds(next.SnapshotTS, next.Tables[i]) || !next.Tables[i].Is(tables[i].copy.Tables[0])
+	}
 	drafts := make([]draft, len(tables))
 	err = eachTable(ctx, next, func(ctx context.Context, i int) (err error) {
 		if lacks(i) {
-			drafts[i], err = t.prepare(ctx, tables[i], next.SnapshotTS, next.Tables[i])
+			drafts[i], err = t.prepare(ctx, tables[i], order.Exports[i], next.Tables[i])
 		}
 		return err
 	})
@@ -72,7 +75,7 @@ func (t *Target) take(ctx context.Context, order *mirror.Order) error {
 	if err != nil {
 		return err
 	}
-	if next.Snapshot == "" && changeNothing(held, tables, drafts) {
+	if held.MayStandFor(next) && changeNothing(held, tables, drafts) {
 		return t.record(ctx, func(s *state) { s.Drafts = nil })
 	}
 	if _, err := t.checkClaim(ctx); err != nil {
@@ -99,25 +102,26 @@ func (t *Target) take(ctx context.Context, order *mirror.Order) error {
 func changeNothing(held mirror.Copy, tables []*table, drafts []draft) bool {
 	same := len(held.Tables) == len(tables)
 	for i := 0; same && i < len(tables); i++ {
-		same = reflect.DeepEqual(held.Tables[i], drafts[i].Table) && tables[i].holds(held.SnapshotTS, held.Tables[i]) &&
+		same = held.Tables[i].Resembles(drafts[i].Table) && tables[i].holds(held.SnapshotTS, held.Tables[i]) &&
 			slices.EqualFunc(tables[i].sound, drafts[i].Files, func(a, b file) bool { return a.Name == b.Name })
 	}
 	return same
 }
 
 // prepare returns the draft to go on with, unless the table cannot be written.
-func (t *Target) prepare(ctx context.Context, tab *table, instant client.Timestamp, want mirror.Table) (draft, error) {
+func (t *Target) prepare(ctx context.Context, tab *table, export client.Export, want mirror.Table) (draft, error) {
 	if err := t.checkFit(ctx, tab, want); err != nil {
 		return draft{}, err
 	}
 	t.mu.Lock()
 	d, found := t.state.Drafts[want.Table]
 	t.mu.Unlock()
-	if !found || d.SnapshotTS != instant || !reflect.DeepEqual(d.Table, want) {
+	continues := found && (d.Export == export.ID || d.SnapshotTS == export.SnapshotTS && d.Table.Is(want))
+	if !continues {
 		if tab.altered != nil {
 			t.options.Notify(fmt.Sprintf("writing table %q afresh, because someone has altered it: %v", want.Table, tab.altered))
 		}
-		return draft{Version: tab.Version + 1, SnapshotTS: instant, Table: want}, nil
+		return draft{Version: tab.Version + 1, SnapshotTS: export.SnapshotTS, Table: want, Export: export.ID}, nil
 	} else if d.Version != tab.Version+1 {
 		return d, t.discard(ctx, d, errRival)
 	}
@@ -128,6 +132,7 @@ func (t *Target) prepare(ctx context.Context, tab *table, instant client.Timesta
 			return d, err
 		}
 	}
+	d.Table, d.Export = want, export.ID
 	return d, nil
 }
 

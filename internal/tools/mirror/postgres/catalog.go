@@ -97,9 +97,9 @@ func (t *Target) find(ctx context.Context, table, relation string) (*found, erro
 	case primaryKey != nil:
 		f.primaryKey = pgx.Identifier{*primaryKey}.Sanitize()
 	}
-	if last := new(mirror.Table); json.Unmarshal(description, last) == nil {
+	if last := new(contents); json.Unmarshal(description, last) == nil {
 		f.last = last
-		if f.lastLayout, err = t.layoutOf(ctx, *last); err != nil {
+		if f.lastLayout, err = t.layoutOf(ctx, last.Table); err != nil {
 			return nil, err
 		}
 	}

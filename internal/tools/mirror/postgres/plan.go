@@ -5,7 +5,6 @@ package postgres
 import (
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -52,7 +51,7 @@ type found struct {
 	// hasHeirs says that other tables inherit from it, so that its statements reach their rows.
 	hasHeirs bool
 	// last is what a sync last put there, and lastLayout where. It is nil if no sync has.
-	last       *mirror.Table
+	last       *contents
 	lastLayout layout
 }
 
@@ -86,8 +85,10 @@ func (p *plan) reshapes() bool {
 	return p.addsKey() || len(p.drop)+len(p.add)+len(p.loosen)+len(p.harden) > 0
 }
 
-// holdsWanted reports whether the last sync put the same there.
-func (p *plan) holdsWanted() bool { return p.found != nil && reflect.DeepEqual(p.found.last, &p.want) }
+// wasGivenWanted reports whether the last sync put the same slice there, and left the means to prove that it still is. The caller compares their instants.
+func (p *plan) wasGivenWanted() bool {
+	return p.found != nil && p.found.last != nil && p.found.last.Is(p.want) && p.found.last.Hashes != ""
+}
 
 // kept returns the layout without the columns that are yet to be added.
 func (p *plan) kept() layout {

@@ -4,7 +4,7 @@
 //
 //  1. Each table's rows are read into a local file. They are the base of the download, and show whether anyone has altered them.
 //  2. The exports are downloaded, and compared with those files.
-//  3. One transaction writes the rows that differ, reads every table back, and commits if each has its export's count and checksum.
+//  3. One transaction writes the rows that differ, reads every table back, and commits if the hashes of its rows add up to its export's.
 //
 // So whatever has happened since step 1, only the export is committed. The same transaction records the copy, which tells a run
 // that lost the answer to its commit what became of it. No table is ever truncated or rewritten, since an older snapshot would see it empty.
@@ -76,11 +76,11 @@ func (t *Target) Open(ctx context.Context) (_ mirror.Copy, memo mirror.Memo, err
 // Intact implements [mirror.Target]. It reads every row, and leaves it to Take to say what is wrong.
 func (t *Target) Intact(ctx context.Context) (bool, error) {
 	plans, err := t.plan(ctx, t.held.Tables)
-	if err != nil || slices.ContainsFunc(plans, func(p *plan) bool { return p.reshapes() || !p.holdsWanted() }) {
+	if err != nil || slices.ContainsFunc(plans, func(p *plan) bool { return p.reshapes() || !p.wasGivenWanted() }) {
 		return false, t.explain(err)
 	}
 	for _, p := range plans {
-		err := t.prove(ctx, p.layout, p.want)
+		err := t.check(ctx, p.layout, *p.found.last)
 		if errors.Is(err, errOtherRows) {
 			return false, nil
 		} else if err != nil {

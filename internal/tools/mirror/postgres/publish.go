@@ -105,7 +105,7 @@ func (t *Target) change(ctx context.Context, c mirror.Copy, works []*work) error
 			}
 		}
 	}
-	if err := t.record(ctx, c, plans); err != nil {
+	if err := t.record(ctx, c, works); err != nil {
 		return err
 	}
 	return t.hideNew(ctx, plans)
@@ -135,7 +135,9 @@ func (t *Target) finish(ctx context.Context, w *work) error {
 	return t.execAll(ctx, statements)
 }
 
-func (t *Target) proveWork(ctx context.Context, w *work) error { return t.prove(ctx, w.layout, w.want) }
+func (t *Target) proveWork(ctx context.Context, w *work) error {
+	return t.check(ctx, w.layout, w.contents())
+}
 
 func (t *Target) execAll(ctx context.Context, statements []string) error {
 	return t.exec(ctx, strings.Join(statements, ";\n"))

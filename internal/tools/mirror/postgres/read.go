@@ -12,10 +12,10 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/pgcopy"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/system/inorder"
-	"github.com/quarrytide/tidemark/internal/tools/mirror"
 )
 
 // batchBytes is about how much of a COPY one core converts at a time.
@@ -24,21 +24,26 @@ const batchBytes = 256 << 10
 // errOtherRows says that a table's rows are not those of some export.
 var errOtherRows = errors.New("its rows are not the export's")
 
-// totals are those of the NDJSON that some rows make.
+// totals are those of the NDJSON that some rows make. None needs an order.
 type totals struct {
 	rows, bytes int64
 	checksum    uint64
+	hashes      digest.Sum
 }
 
-func (s totals) mustBe(want mirror.Table) error {
-	if checksum := client.FormatChecksum(s.checksum); s.rows != want.Rows || s.bytes != want.Bytes || checksum != want.Checksum {
+// mustBe fails with errOtherRows if the rows are known to differ from some contents.
+func (s totals) mustBe(want contents) error {
+	switch checksum := client.FormatChecksum(s.checksum); {
+	case s.rows != want.Rows || s.bytes != want.Bytes || checksum != want.Checksum:
 		return fmt.Errorf("%w: there are %d with the checksum %s, and not %d with %s", errOtherRows, s.rows, checksum, want.Rows, want.Checksum)
+	case want.Hashes != "" && s.hashes.String() != want.Hashes:
+		return fmt.Errorf("%w: their hashes add up to %s, and not to %s", errOtherRows, s.hashes, want.Hashes)
 	}
 	return nil
 }
 
-// prove fails with errOtherRows unless a table has an export's count, length and checksum. Those need no order.
-func (t *Target) prove(ctx context.Context, l layout, want mirror.Table) error {
+// check reads a table for [totals.mustBe]. That proves its rows only if their hashes are known.
+func (t *Target) check(ctx context.Context, l layout, want contents) error {
 	sum, err := t.read(ctx, l, "", io.Discard)
 	if err != nil {
 		return err
@@ -141,12 +146,15 @@ func (r *rowReader) convert() {
 			if err != nil {
 				return fmt.Errorf("%w: %s", errOtherRows, err.Error()) // its code would pass for the cluster's answer
 			}
+			start := len(b.out)
 			b.out = r.table.AppendLine(b.out, base.NDJSON, row)
+			sum.hashes.AddRow(b.out[start:])
 		}
 		sum.checksum = schema.Checksum(b.out)
 		return nil
 	}, func() error {
-		r.sum = totals{r.sum.rows + sum.rows, r.sum.bytes + int64(len(b.out)), r.sum.checksum + sum.checksum}
+		r.sum.rows, r.sum.bytes, r.sum.checksum = r.sum.rows+sum.rows, r.sum.bytes+int64(len(b.out)), r.sum.checksum+sum.checksum
+		r.sum.hashes.Add(sum.hashes)
 		_, err := r.w.Write(b.out)
 		return err
 	})

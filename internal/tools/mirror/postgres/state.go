@@ -27,6 +27,13 @@ const (
 			rows bigint NOT NULL, checksum text NOT NULL, description bytea NOT NULL)`
 )
 
+// contents is the description that madeTable has of a table.
+type contents struct {
+	mirror.Table
+	// Hashes is the [digest.Sum] of its export's rows. Releases up to 0.6 recorded none.
+	Hashes string `json:"row_hashes,omitempty"`
+}
+
 // qualified returns the SQL for a table in the target's schema.
 func (t *Target) qualified(name string) string { return pgx.Identifier{t.schema, name}.Sanitize() }
 
@@ -66,10 +73,10 @@ func (t *Target) store(ctx context.Context, column string, value any) error {
 	return t.exec(ctx, "UPDATE "+t.qualified(syncTable)+" SET "+column+" = $1", text)
 }
 
-// record notes, in the open transaction, that the planned tables hold a copy.
-func (t *Target) record(ctx context.Context, c mirror.Copy, plans []*plan) error {
-	for _, p := range plans {
-		description, err := json.Marshal(p.want)
+// record notes, in the open transaction, that the tables hold a copy.
+func (t *Target) record(ctx context.Context, c mirror.Copy, works []*work) error {
+	for _, p := range works {
+		description, err := json.Marshal(p.contents())
 		if err == nil {
 			err = t.exec(ctx, "DELETE FROM "+t.qualified(madeTable)+" WHERE name = $1 OR relation = $2::text::regclass", p.want.Table, p.relation)
 		}

@@ -6,12 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"reflect"
 	"slices"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/tools/mirror"
 	"github.com/quarrytide/tidemark/internal/tools/pull"
@@ -25,6 +27,7 @@ type work struct {
 
 	base    string // has the rows that were there; empty if they are of no use
 	fetched string // has the export; empty if the table holds that
+	hashes  string // see [contents]
 	// changes is nil if all rows are to be replaced.
 	changes *changes
 }
@@ -41,8 +44,15 @@ type lines struct {
 	rows int64
 }
 
+func (w *work) contents() contents { return contents{w.want, w.hashes} }
+
+// changesNothing reports whether the table has the export's rows, and its record describes those.
 func (w *work) changesNothing() bool {
-	return w.holdsWanted() && !w.reshapes() && w.changes != nil && w.changes.deleted.rows+w.changes.updated.rows+w.changes.inserted.rows == 0
+	if w.reshapes() || w.changes == nil || w.changes.deleted.rows+w.changes.updated.rows+w.changes.inserted.rows > 0 {
+		return false
+	}
+	last := w.found.last
+	return last != nil && last.Resembles(w.want) && (last.Hashes == "" || last.Hashes == w.hashes)
 }
 
 // errMoved says that the catalog has changed since a try began.
@@ -88,7 +98,7 @@ func (t *Target) try(ctx context.Context, order *mirror.Order, afresh map[string
 		return err
 	}
 	changed := slices.ContainsFunc(works, func(w *work) bool { return !w.changesNothing() })
-	if order.Copy.Snapshot == "" && !changed && reflect.DeepEqual(t.held.Tables, order.Copy.Tables) {
+	if t.held.MayStandFor(order.Copy) && !changed && slices.EqualFunc(t.held.Tables, order.Copy.Tables, mirror.Table.Resembles) {
 		return nil
 	}
 	if err := t.publish(ctx, order.Copy, works); err != nil {
@@ -126,13 +136,13 @@ func (t *Target) readBase(ctx context.Context, w *work, given bool) error {
 	case errors.Is(err, errOtherRows):
 	case err != nil:
 		return err
-	case given && w.holdsWanted():
-		w.changes = new(changes)
+	case given && w.wasGivenWanted():
+		w.changes, w.hashes = new(changes), w.found.last.Hashes
 	}
 	return nil
 }
 
-// checkUnaltered fails with errOtherRows unless a table is as the last sync left it. sum is that of its base.
+// checkUnaltered fails with errOtherRows if a table is known to differ from what the last sync left. sum is that of its base.
 func (t *Target) checkUnaltered(ctx context.Context, w *work, sum totals) error {
 	f := w.found
 	if f.last == nil {
@@ -148,7 +158,7 @@ func (t *Target) checkUnaltered(ctx context.Context, w *work, sum totals) error 
 			return fmt.Errorf("%w: column %q has gone", errOtherRows, c.Name)
 		}
 	}
-	return t.prove(ctx, f.lastLayout, *f.last)
+	return t.check(ctx, f.lastLayout, *f.last)
 }
 
 // fetch downloads the tables that the database lacks, and finds their changes.
@@ -169,6 +179,9 @@ func (t *Target) fetch(ctx context.Context, order *mirror.Order, works []*work) 
 	for n, i := range lacking {
 		w := works[i]
 		w.fetched, order.Sums[i].Export = staged[n].Path, staged[n].Sums.Export
+		if w.hashes, err = hashesOf(ctx, w.fetched); err != nil {
+			return err
+		}
 		if w.base == "" {
 			continue
 		}
@@ -178,6 +191,24 @@ func (t *Target) fetch(ctx context.Context, order *mirror.Order, works []*work) 
 		} // any other error is of a row that Tidemark could not have, such as a second with one key, and so all are replaced
 	}
 	return nil
+}
+
+// hashesOf returns the [digest.Sum] of a file of NDJSON.
+func hashesOf(ctx context.Context, path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	var sum digest.Sum
+	var line []byte
+	lines := bufio.NewScanner(base.ContextReader(ctx, file))
+	lines.Buffer(make([]byte, batchBytes), math.MaxInt)
+	for lines.Scan() {
+		line = append(append(line[:0], lines.Bytes()...), '\n')
+		sum.AddRow(line)
+	}
+	return sum.String(), lines.Err()
 }
 
 // compare writes the changes from the base to the export.

@@ -1,0 +1,38 @@
+# Equal totals were taken for equal rows
+
+**Found by** a model-run tester, who read every use of the totals after [a standing copy had served old rows](standing-copy-serves-old-rows.md).
+
+**Cause.** A checksum is a sum of CRC-32s, and one change to a run of consecutive ids often leaves it as it was. So do two slices of regular rows: 16 of 36 pairs of banks with 10,000 like accounts each have equal sums, and all 36 with 100,000.
+
+**The rule.** Totals may prove that rows differ, and never that they are equal. Keeping, skipping or accepting rows takes their versions, their instant and slice, or a strong hash. An export's bytes and checksum stay as they are.
+
+## Two slices of one instant
+
+**How it showed.** A grant went from `bank=1` to `bank=2`. `sync` of the same snapshot said `up_to_date` and kept bank 1's rows, in a folder, PostgreSQL and a bucket, in 6 runs of 6. A resumed `pull` left bank 1's accounts beside bank 2's entries, in 5 of 5.
+
+**Options.**
+
+| | |
+|---|---|
+| The key's name and revision | A key that is deleted and made again has both again. |
+| The recipe's id | It is a plain hash of the grant's conditions, so a partner could test guesses at them. |
+| A hash of the whole export | No node has one before it has rendered every piece. |
+| **The recipe's id, keyed by the cluster's secret** | It needs nothing stored, and no new cluster version. |
+
+**Fix.** An active export has a `slice_id`. `pull`, the Go client and `sync` keep bytes only if that and the instant are the same, and take a missing one as different.
+`sync` then compares the rows, and publishes nothing if they prove to be the same. So a target of release 0.6 is checked without its `--then` running again. The name of a folder's Parquet file now has its SHA-256 in place of its checksum.
+
+**Cost.** A download cannot go on under a new export if either was described by a node of release 0.6, or if the cluster's secret has changed between them. `pull` and `sync` then start that table again, and the Go client returns the export's end.
+
+## `sync`'s proof in PostgreSQL
+
+**How it showed.** A partner's trigger skipped updates, and `sync` committed 10,000 old rows under each new snapshot with exit code 0. Rows that were altered by hand passed as `up_to_date`. Each showed in 6 runs of 6.
+
+**Fix.** `sync` adds up a 128-bit hash of each row of the downloaded export, and commits only if PostgreSQL's rows give the same sum. It records that for later runs. A table without that record is compared with the export row by row.
+Hashing the rows in order would have needed a sort in PostgreSQL, within the transaction.
+
+**Cost.** The downloaded file is read once more.
+
+## Tests
+
+`client.TestEqualTotalsDoNotMakeTwoExportsOneFile`, `week.TestATargetFollowsAGrantWhoseRowsHaveTheSameChecksum` and `week.TestPostgreSQLKeepsNoWrongRowsThatHaveTheRightChecksum`.
