@@ -16,6 +16,7 @@ type KeyChange struct {
 	MaxLeaseSeconds *float64 `json:"max_lease_s,omitempty"`
 	ExpiresAt       Expiry   `json:"expires_at,omitzero"`
 	// Widen lets the change show more rows or columns of a table than the key's grant on it does. Without it, such a change fails with [BadRequest].
+	// [Client.ChangeKey] needs it for a further table too, once the key has been changed.
 	Widen bool `json:"widen,omitzero"`
 }
 
@@ -55,7 +56,7 @@ func (c *Client) ChangeKey(ctx context.Context, name string, change KeyChange) (
 }
 
 // ChangeKeyIfMatch is [Client.ChangeKey] for the key that has an etag. It fails with [PreconditionFailed] if that has changed since it was listed.
-// Use it for a change that is made from a listing, which could otherwise give back a table that has just been taken away.
+// Use it for a change that is made from a listing, which could otherwise undo a change that has just been made.
 func (c *Client) ChangeKeyIfMatch(ctx context.Context, name, etag string, change KeyChange) (Key, error) {
 	tag, err := quoteTag(etag)
 	if err != nil {

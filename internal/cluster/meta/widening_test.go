@@ -61,6 +61,37 @@ func TestAGrantWidensOnlyIfTheChangeSaysSo(t *testing.T) {
 	}
 }
 
+func TestAnOutdatedListGivesBackNoTable(t *testing.T) {
+	for name, lose := range map[string]func(*rig){
+		"revoked": func(r *rig) {
+			r.expect("", r.from("revoke", Command{ChangeKey: &KeyChange{Name: "k", Grants: &[]Grant{}}}))
+		},
+		"deleted": func(r *rig) { r.expect("", r.from("delete", Command{DeleteTable: "w"})) },
+		"another key": func(r *rig) {
+			r.expect("", r.from("delete", Command{DeleteKey: "k"}))
+			r.expect("", r.from("create", Command{CreateKey: &Key{Name: "k", Role: Partner, Tables: []string{"t"}}}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			send := func(want base.Code, format base.Version, widen, tagged bool) {
+				r := newGrantRig(t, format, schema.Slice{Columns: []string{"id"}})
+				lose(r)
+				c := r.from("outdated", Command{ChangeKey: &KeyChange{Name: "k", Tables: &[]string{"t", "w"}, Widen: widen}})
+				if tagged {
+					c.Origin.IfMatch = []ETag{r.keyNamed("k").ETag()}
+				}
+				r.expect(want, c)
+			}
+			send(base.BadRequest, staleListsSince, false, false)
+			send("", staleListsSince, true, false)
+			send("", staleListsSince, false, true)
+			send("", staleListsSince-1, false, false) // an old log must replay as it ran
+		})
+	}
+	r := newGrantRig(t, staleListsSince, schema.Slice{})
+	r.expect("", r.from("the first change", Command{ChangeKey: &KeyChange{Name: "k", Tables: &[]string{"t"}}}))
+}
+
 // modelGrant is a slice, with what it shows of every row whose a and b are from -1 to 4, or whose b is null.
 type modelGrant struct {
 	schema.Slice

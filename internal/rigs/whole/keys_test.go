@@ -104,7 +104,7 @@ func TestAPartnersDeliveriesNameNoColumnThatIsNowHiddenFromIt(t *testing.T) {
 		}{
 			{client.KeyChange{Grants: []client.Grant{{Table: "a", Columns: []string{"id", "memo"}}}}, "[id memo] [id]"},
 			{client.KeyChange{Tables: []string{"a"}, Widen: true}, all},
-			{client.KeyChange{Tables: []string{"b"}}, "[] []"},
+			{client.KeyChange{Tables: []string{"b"}, Widen: true}, "[] []"},
 		} {
 			must.Get(b.admin.ChangeKey(ctx, "acme", step.change))
 			must.Equal(t, "what the partner and an admin see", []string{shownTo(b.partner), shownTo(b.admin)}, []string{step.want, all})

@@ -173,7 +173,7 @@ func (m *mixture) grant() {
 	for _, c := range m.granted {
 		grant.Columns = append(grant.Columns, c.name)
 	}
-	change := client.KeyChange{Grants: []client.Grant{grant}}
+	change := client.KeyChange{Grants: []client.Grant{grant}, Widen: !had}
 	send := func() error { _, err := m.admin.ChangeKey(m.ctx, "mixer", change); return err }
 	if had && slices.ContainsFunc(m.granted, func(c modelColumn) bool { return !slices.Contains(earlier, c) }) {
 		m.wantCode("a wider grant that does not say so", m.untilSure(send), client.BadRequest)
