@@ -67,7 +67,7 @@ func (c *Coordinator) Commit(ctx context.Context, req Request) (base.Timestamp, 
 	var writes []ranges.Write
 	if req.Refusal == nil {
 		var failure *base.Error
-		writes, failure = fold(req.Ops)
+		writes, failure = fold(req.Ops, req.Version)
 		if failure != nil {
 			req.Refusal = &Refusal{Err: failure, Final: true}
 		}

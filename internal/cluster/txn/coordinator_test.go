@@ -192,7 +192,7 @@ func (c *cluster) answer(r *ranges.Range, out statemachine.Outcome) Reply {
 
 // prepare leaves an attempt in one range, as a coordinator would that got no further.
 func (c *cluster) prepare(p ranges.Prepare, op Op) ranges.Status {
-	p.Writes, _ = fold([]Op{op})
+	p.Writes, _ = fold([]Op{op}, base.LatestVersion)
 	return c.Send(c.t.Context(), 0, ranges.Command{Key: op.Key, Prepare: &p})[0].Status
 }
 
@@ -484,7 +484,7 @@ func TestAPurgedTableLeavesNothingInFlightInOthers(t *testing.T) {
 		return c.apply(command)
 	}
 	prepare := func(id ranges.TxnID, anchorKey base.Key, op Op) {
-		writes, _ := fold([]Op{op})
+		writes, _ := fold([]Op{op}, base.LatestVersion)
 		c.apply(ranges.Command{Key: op.Key, Prepare: &ranges.Prepare{Txn: id, Anchor: anchorKey, Writes: writes}})
 	}
 	decidedThere, decidedHere := ranges.TxnID{Serial: 98}, ranges.TxnID{Serial: 99}

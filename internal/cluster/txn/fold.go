@@ -11,31 +11,73 @@ import (
 
 // fold turns operations into one write for each key, in key order. A failure here follows
 // from the operations alone, such as an add after a delete, so no attempt could ever commit.
-func fold(ops []Op) ([]ranges.Write, *base.Error) {
+func fold(ops []Op, version base.Version) ([]ranges.Write, *base.Error) {
 	byKey := func(a, b Op) int { return cmp.Compare(a.Key, b.Key) }
 	if !slices.IsSortedFunc(ops, byKey) {
 		ops = slices.Clone(ops)
 		slices.SortStableFunc(ops, byKey)
 	}
 	writes := make([]ranges.Write, 0, len(ops))
-	for _, op := range ops {
-		if len(writes) == 0 || writes[len(writes)-1].Key != op.Key {
-			writes = append(writes, ranges.Write{Key: op.Key})
+	for len(ops) > 0 {
+		n := 1
+		for n < len(ops) && ops[n].Key == ops[0].Key {
+			n++
 		}
-		if failure := absorb(&writes[len(writes)-1], op); failure != nil {
+		writes = append(writes, ranges.Write{Key: ops[0].Key})
+		if failure := foldRow(&writes[len(writes)-1], ops[:n], version); failure != nil {
 			return nil, failure
 		}
+		ops = ops[n:]
 	}
 	return writes, nil
 }
 
-func absorb(w *ranges.Write, op Op) (failure *base.Error) {
-	if op.IfVersion != nil {
-		if w.IfVersion != nil && *w.IfVersion != *op.IfVersion {
+// foldRow makes one write of all the operations on its row.
+func foldRow(w *ranges.Write, ops []Op, version base.Version) *base.Error {
+	for _, op := range ops {
+		switch {
+		case op.IfVersion == nil:
+		case w.IfVersion == nil:
+			w.IfVersion, w.VersionOp = op.IfVersion, op.Number
+		case *w.IfVersion == *op.IfVersion:
+		case version >= ranges.BlameSince:
+			w.Rival = cmp.Or(w.Rival, op.Number)
+		default:
 			return op.Number.Blame(base.Errorf(base.ConditionFailed, "one row cannot have both version %s and version %s", *w.IfVersion, *op.IfVersion))
 		}
-		w.IfVersion, w.VersionOp = op.IfVersion, cmp.Or(w.VersionOp, op.Number)
+		if failure := absorb(w, op); failure != nil {
+			return failure
+		}
 	}
+	if len(ops) > 1 && !w.Replace && version >= ranges.BlameSince {
+		w.Updates = updatesAmong(ops)
+	}
+	return nil
+}
+
+// updatesAmong returns the [ranges.Write.Updates] of one row's operations.
+func updatesAmong(ops []Op) (updates []ranges.Update) {
+	setLater := map[int]bool{}
+	for _, op := range slices.Backward(ops) {
+		if op.Kind != Update {
+			continue
+		}
+		sets := slices.Clone(op.Sets)
+		for i, a := range sets {
+			if !setLater[a.Place] {
+				sets[i].Cell, setLater[a.Place] = nil, true
+			}
+		}
+		updates = append(updates, ranges.Update{Op: op.Number, Sets: sets})
+	}
+	if len(updates) < 2 {
+		return nil
+	}
+	slices.Reverse(updates)
+	return updates
+}
+
+func absorb(w *ranges.Write, op Op) (failure *base.Error) {
 	add := ranges.Add{Column: op.Table.Place(op.Column), Delta: op.Delta, Min: op.Min, Op: op.Number}
 	set, isSet := slices.BinarySearchFunc(w.Sets, add.Column, comparePlace)
 	switch {

@@ -65,6 +65,8 @@ func Weigh(ops []Op) (weight int64) {
 // Request is a transaction.
 type Request struct {
 	Ops []Op // at least one
+	// Version is the cluster's, as the operations were read.
+	Version base.Version
 	// Repeat is a digest of the API key, the idempotency key and the body.
 	// It is empty if the client gave no idempotency key.
 	Repeat string

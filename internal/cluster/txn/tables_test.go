@@ -195,7 +195,7 @@ func TestAnOverdueAttemptIsNotPreparedInAnyTable(t *testing.T) {
 	id := c.begin()
 	c.now = c.now.Add(time.Minute)
 	for _, op := range c.ops {
-		writes, _ := fold([]Op{op})
+		writes, _ := fold([]Op{op}, base.LatestVersion)
 		late := ranges.Command{Key: op.Key, Prepare: &ranges.Prepare{Txn: id, Anchor: c.ops[0].Key, Writes: writes, Joint: true}}
 		must.Equal(t, "the status", c.Send(t.Context(), 0, late)[0].Status, ranges.Stale)
 	}

@@ -61,3 +61,37 @@ func TestAnUpdateSetsSomeColumnsAndAFailureNamesItsOperation(t *testing.T) {
 	}
 	must.Equal(t, "the version after the failures", must.Get(c.Get(t.Context(), "t", one)).Version, version)
 }
+
+func TestOpIndexNamesAnOperationThatFails(t *testing.T) {
+	t.Parallel()
+	c := newClient(t, startCluster(t, 1), client.Config{})
+	for _, name := range []string{"t", "other"} {
+		must.Do(c.CreateTable(t.Context(), client.Table{Name: name, PrimaryKey: []string{"id"}, Columns: []client.Column{
+			{Name: "id", Type: "int64"}, {Name: "a", Type: "string"}, {Name: "b", Type: "string"}, {Name: "c", Type: "string"},
+		}}))
+	}
+	long := strings.Repeat("x", 600_000) // a row has room for one
+	set := func(column, text string) client.Op {
+		return client.Update("t", []byte(`{"id":1}`), []byte(`{"`+column+`":"`+text+`"}`))
+	}
+	version, small := must.Get(c.Commit(t.Context(), client.Put("t", []byte(`{"id":1,"a":"`+long+`","b":"","c":""}`)))), set("c", "ok")
+	for why, tc := range map[string]struct {
+		ops     []client.Op
+		failing int
+	}{
+		"a long update last":        {[]client.Op{small, set("b", long)}, 1},
+		"a long update first":       {[]client.Op{set("b", long), small}, 0},
+		"a long update among many":  {[]client.Op{small, small, small, set("b", long), small}, 3},
+		"room that is taken back":   {[]client.Op{set("a", ""), set("b", long), set("a", long), small}, 2},
+		"an old version first":      {[]client.Op{small.If(version - 1), small.If(version)}, 0},
+		"an old version after more": {[]client.Op{small.If(version), small.If(version), small.If(version - 1)}, 2},
+	} {
+		for _, last := range []string{"t", "other"} { // which commit in one round, and in two
+			_, err := c.Commit(t.Context(), append(tc.ops, client.Delete(last, []byte(`{"id":0}`)))...)
+			failure, _ := errors.AsType[*client.Error](err)
+			if failure == nil || failure.OpIndex == nil || *failure.OpIndex != tc.failing {
+				t.Errorf("%s gave %v, and did not name operation %d", why, err, tc.failing)
+			}
+		}
+	}
+}

@@ -121,7 +121,7 @@ func (s *server) commitOps(c *call, room *txnRoom, body []byte, ops []txn.Op, re
 	}
 	key := c.key
 	ts, err := s.Cluster.Commit(c.ctx(), txn.Request{
-		Ops: ops, Refusal: refusal, Source: source, Repeat: c.change.repeat(key, body), Expires: c.change.sent.Add(base.RequestLifetime),
+		Ops: ops, Version: c.view.ClusterVersion, Refusal: refusal, Source: source, Repeat: c.change.repeat(key, body), Expires: c.change.sent.Add(base.RequestLifetime),
 		Wanted:     func() bool { return !s.revoked(key) },
 		Check:      func(table base.TableID) error { return s.stillHas(c, table) },
 		MakeRoom:   func(rowBytes int64) error { return room.holdRows(c.ctx(), ops, rowBytes) },

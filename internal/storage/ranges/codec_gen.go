@@ -6980,6 +6980,86 @@ func (z *Undecided) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Op.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Op")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sets)))
+	for za0001 := range z.Sets {
+		o, err = z.Sets[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sets", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Op.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Op")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sets")
+			return
+		}
+		if cap(z.Sets) >= int(zb0002) {
+			z.Sets = (z.Sets)[:zb0002]
+		} else {
+			z.Sets = make([]schema.Assignment, zb0002)
+		}
+		for za0001 := range z.Sets {
+			bts, err = z.Sets[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sets", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Update) Msgsize() (s int) {
+	s = 1 + z.Op.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Sets {
+		s += z.Sets[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -7311,8 +7391,8 @@ func (z *Vote) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -7354,6 +7434,29 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "SetOp")
 		return
+	}
+	o, err = z.Rival.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Rival")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
+	for za0003 := range z.Updates {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Updates[za0003].Op.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Updates", za0003, "Op")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Updates[za0003].Sets)))
+		for za0004 := range z.Updates[za0003].Sets {
+			o, err = z.Updates[za0003].Sets[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Updates", za0003, "Sets", za0004)
+				return
+			}
+		}
 	}
 	return
 }
@@ -7468,6 +7571,74 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Rival.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rival")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Updates")
+			return
+		}
+		if cap(z.Updates) >= int(zb0004) {
+			z.Updates = (z.Updates)[:zb0004]
+		} else {
+			z.Updates = make([]Update, zb0004)
+		}
+		for za0003 := range z.Updates {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Updates", za0003)
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.Updates[za0003].Op.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Updates", za0003, "Op")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Updates", za0003, "Sets")
+					return
+				}
+				if cap(z.Updates[za0003].Sets) >= int(zb0006) {
+					z.Updates[za0003].Sets = (z.Updates[za0003].Sets)[:zb0006]
+				} else {
+					z.Updates[za0003].Sets = make([]schema.Assignment, zb0006)
+				}
+				for za0004 := range z.Updates[za0003].Sets {
+					bts, err = z.Updates[za0003].Sets[za0004].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Updates", za0003, "Sets", za0004)
+						return
+					}
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7496,6 +7667,12 @@ func (z *Write) Msgsize() (s int) {
 	for za0002 := range z.Sets {
 		s += z.Sets[za0002].Msgsize()
 	}
-	s += z.VersionOp.Msgsize() + z.SetOp.Msgsize()
+	s += z.VersionOp.Msgsize() + z.SetOp.Msgsize() + z.Rival.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Updates {
+		s += 1 + z.Updates[za0003].Op.Msgsize() + msgp.ArrayHeaderSize
+		for za0004 := range z.Updates[za0003].Sets {
+			s += z.Updates[za0003].Sets[za0004].Msgsize()
+		}
+	}
 	return
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
-//msgp:vartuple Command OnePhase Prepare Decide Vote Commit Split Write Add TxnID Bounds Result LockConflict
+//msgp:vartuple Command OnePhase Prepare Decide Vote Commit Split Write Update Add TxnID Bounds Result LockConflict
 
 // Command is one entry of a range's log. It goes to the range that holds Key,
 // and at most one of the fields from OnePhase to Close, Vote, Sweep, Findings, Alter, Floor and Freeze is set.
@@ -193,6 +193,15 @@ const CountsDroppedSince base.Version = 5
 // UpdatesSince is the version from which a [Write] may set columns, and names its operations.
 const UpdatesSince base.Version = 6
 
+// BlameSince is the version from which a [Write] has a Rival and Updates.
+const BlameSince base.Version = 7
+
+// Update is what one of several operations sets in a row. A cell is left empty if it is the one that [Write.Sets] has.
+type Update struct {
+	Op   base.OpNumber
+	Sets []schema.Assignment
+}
+
 // Write is all that a transaction does to one row: check its version, add to it, set some of its columns, then replace it.
 type Write struct {
 	Key       base.Key
@@ -205,6 +214,10 @@ type Write struct {
 	// These are the operations that a failure of IfVersion or of Sets is blamed on.
 	VersionOp base.OpNumber `msg:",omitzero" since:"6"`
 	SetOp     base.OpNumber `msg:",omitzero" since:"6"`
+	// Rival is a later operation that asks for another version than IfVersion. The write then always fails, and only the row tells through which.
+	Rival base.OpNumber `msg:",omitzero" since:"7"`
+	// Updates are those of which Sets were made, in order, if there were several.
+	Updates []Update `msg:",omitempty" since:"7"`
 }
 
 // Add adds to one column.

@@ -59,8 +59,11 @@ func (r *Range) check(sums []columnSum, w *Write, old Version) ([]columnSum, *ba
 		return nil, w.VersionOp.Blame(base.Errorf(base.ConditionFailed, "%s has version %s, not %s",
 			describe(r.table, w.Key), old.TS, *w.IfVersion))
 	}
+	if w.Rival != 0 {
+		return nil, w.Rival.Blame(base.Errorf(base.ConditionFailed, "%s has version %s, and the operation asks for another", describe(r.table, w.Key), old.TS))
+	}
 	if failure := r.checkSets(w, old.Row); failure != nil {
-		return nil, w.SetOp.Blame(failure)
+		return nil, r.failingUpdate(w, old.Row).Blame(failure)
 	}
 	return appendSums(sums, r.table, w.Key, old.Row, w.Adds)
 }

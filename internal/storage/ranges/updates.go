@@ -1,6 +1,10 @@
 package ranges
 
 import (
+	"maps"
+	"slices"
+	"sort"
+
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
@@ -13,6 +17,38 @@ func (r *Range) checkSets(w *Write, row schema.Row) *base.Error {
 	}
 	_, failure := Updated(r.columns, w.Key, row, w.Sets)
 	return failure
+}
+
+// failingUpdate returns the operation to blame for a write that fails [Range.checkSets]. Of several, it is one that takes a row which fits past the limit.
+// It searches by halves, since thousands may update one long row.
+func (r *Range) failingUpdate(w *Write, row schema.Row) base.OpNumber {
+	if len(w.Updates) == 0 || len(row) == 0 {
+		return w.SetOp
+	}
+	failing := sort.Search(len(w.Updates)-1, func(i int) bool {
+		_, failure := Updated(r.columns, w.Key, row, w.setsOfFirst(i+1))
+		return failure != nil
+	})
+	return w.Updates[failing].Op
+}
+
+// setsOfFirst returns what a write's first few updates set together.
+func (w *Write) setsOfFirst(updates int) (sets []schema.Assignment) {
+	cells := map[int][]byte{}
+	for _, u := range w.Updates[:updates] {
+		for _, a := range u.Sets {
+			cells[a.Place] = a.Cell
+		}
+	}
+	for _, a := range w.Sets {
+		if cell, isSet := cells[a.Place]; isSet && len(cell) == 0 {
+			cells[a.Place] = a.Cell
+		}
+	}
+	for _, place := range slices.Sorted(maps.Keys(cells)) {
+		sets = append(sets, schema.Assignment{Place: place, Cell: cells[place]})
+	}
+	return sets
 }
 
 // Updated returns a stored row with some columns set, or why it cannot have them.
