@@ -195,13 +195,13 @@ func (w *Writer[G]) respond(jobs []Job[G]) {
 	}))
 }
 
+// await fails once the host stops, even if the job has run, since its writes may then have been skipped.
 func (w *Writer[G]) await(done <-chan struct{}) error {
 	select {
 	case <-done:
-		return nil
 	case <-w.ctx.Done():
-		return w.ctx.Err()
 	}
+	return w.ctx.Err()
 }
 
 // Run does the jobs.

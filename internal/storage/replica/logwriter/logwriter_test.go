@@ -70,6 +70,18 @@ func TestAHostThatStopsAcknowledgesNoEntryThatItHasNotWritten(t *testing.T) {
 	must.Equal(t, "the acknowledgements", len(*responses), 0)
 }
 
+// A replica that took such a job for done would start Raft on a log that does not reach its state.
+func TestAJobWhoseWriteWasSkippedDoesNotSucceed(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	w, _ := notingWriter(ctx, t)
+	stop()
+	done := make(chan struct{})
+	w.runSome([]Job[follower]{{alone: func() { w.Append(nil); close(done) }}})
+	for range 100 { // a select picks at random among the cases that are ready
+		must.Equal(t, "whether it failed", w.await(done) != nil, true)
+	}
+}
+
 func TestALogIsFullForJustAsLongAsItWaitsForRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, _ := notingWriter(t.Context(), t)
