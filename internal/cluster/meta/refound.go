@@ -101,7 +101,7 @@ func (m *Machine) takeEndings(catalogs []Catalog) {
 	for _, c := range slices.SortedFunc(slices.Values(catalogs), func(a, b Catalog) int { return cmp.Compare(b.Version, a.Version) }) {
 		for _, s := range c.Snapshots {
 			if m.store.Get(endedSnapshotSpace+s.Name) == nil {
-				m.recordEnd(s, base.EndRecovered)
+				m.recordEnd(s, &c, base.EndRecovered)
 			}
 		}
 		for _, e := range c.Exports {

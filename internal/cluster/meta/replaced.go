@@ -47,12 +47,14 @@ func (m *Machine) Needs(closing Table) bool {
 }
 
 // pinnedTable returns a table that is pinned, and so cannot have been deleted.
-func (m *Machine) pinnedTable(id base.TableID) *Table {
-	if t := find(m.Catalog.Tables, hasID(id)); t != nil {
+func (c *Catalog) pinnedTable(id base.TableID) *Table {
+	if t := find(c.Tables, hasID(id)); t != nil {
 		return t
 	}
-	return find(m.Catalog.Closing, hasID(id))
+	return find(c.Closing, hasID(id))
 }
+
+func (m *Machine) pinnedTable(id base.TableID) *Table { return m.Catalog.pinnedTable(id) }
 
 // tableIn returns the table that had a name when a snapshot was taken, if the snapshot has it.
 func (m *Machine) tableIn(s *Snapshot, name string) *base.TableID {

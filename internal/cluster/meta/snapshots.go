@@ -46,7 +46,7 @@ func (m *Machine) tablesUnder(name string) []string {
 	}
 	name = m.ownName(name)
 	if live := m.liveSnapshot(name); live != nil {
-		return m.tableNames(live.Tables)
+		return m.Catalog.tableNames(live.Tables)
 	}
 	if s, _ := m.scheduleThatTook(name); s != nil {
 		return s.Tables
@@ -58,15 +58,16 @@ func (m *Machine) tablesUnder(name string) []string {
 }
 
 // tableNames takes tables that are pinned, and so cannot have been deleted.
-func (m *Machine) tableNames(ids []base.TableID) (names []string) {
+func (c *Catalog) tableNames(ids []base.TableID) (names []string) {
 	for _, id := range ids {
-		names = append(names, m.pinnedTable(id).Definition.Name)
+		names = append(names, c.pinnedTable(id).Definition.Name)
 	}
 	return names
 }
 
 // recordEnd keeps why a snapshot has ended, and its tables, which say who may be told.
-func (m *Machine) recordEnd(s Snapshot, reason base.EndReason) {
+// Those are named by the catalog in which it was live, since a later one may have purged them.
+func (m *Machine) recordEnd(s Snapshot, liveIn *Catalog, reason base.EndReason) {
 	if IsRound(s.Name) || s.Hold || s.Part {
 		return
 	}
@@ -77,7 +78,7 @@ func (m *Machine) recordEnd(s Snapshot, reason base.EndReason) {
 	if m.KeepTables {
 		name := subject("snapshot", s.Name)
 		h := m.history(name)
-		h.Tables = m.tableNames(s.Tables)
+		h.Tables = liveIn.tableNames(s.Tables)
 		m.setHistory(name, h)
 	}
 }
@@ -188,7 +189,7 @@ func (m *Machine) endSnapshots(reason base.EndReason, match func(Snapshot) bool)
 		}
 		m.forgetCopies(&s)
 		if s.Schedule == "" || reason != base.EndLease {
-			m.recordEnd(s, reason)
+			m.recordEnd(s, &m.Catalog, reason)
 		}
 	}
 	m.Catalog.Snapshots = slices.DeleteFunc(m.Catalog.Snapshots, match)

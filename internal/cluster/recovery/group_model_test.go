@@ -21,6 +21,10 @@ import (
 
 func (m memory) Delete(key string) { delete(m.values, key) }
 
+func (m memory) DeleteRange(start, end string) {
+	maps.DeleteFunc(m.values, func(key string, _ []byte) bool { return start <= key && key < end })
+}
+
 func (m memory) Scan(start, end string, yield func(key, value []byte) bool) {
 	for _, key := range slices.Sorted(maps.Keys(m.values)) {
 		if start <= key && key < end && !yield([]byte(key), m.values[key]) {

@@ -19,6 +19,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/logging"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
+	"github.com/quarrytide/tidemark/internal/system/contain"
 )
 
 // recoverTime allows every member to apply all of its logs in memory.
@@ -166,7 +167,8 @@ func (s *Service) refound(agreed string, ends []meta.StatedEnd) (report recovery
 		applied, _ := old.Get(key) // what cannot be read is in doubt too
 		return applied != nil
 	})
-	report, err = recovery.Refound(m, host.Node, all, ends)
+	// The machine is a copy, and this node may know what no disk does, so it must outlast any record that it is sent.
+	report, err = contain.Value(func() (recovery.GroupReport, error) { return recovery.Refound(m, host.Node, all, ends) })
 	if err != nil || agreed == "" {
 		return report, err
 	}
