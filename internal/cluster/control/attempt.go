@@ -20,6 +20,7 @@ const pinsBetweenSince base.Version = 5
 var (
 	errGaveWay = errors.New("a range of the table does not answer")
 	errStalled = errors.New("a range of the table has not answered for a long time")
+	errUntimed = base.Errorf(base.Unavailable, "too few nodes have told the meta leader the time")
 	errPassed  = errors.New("the table's ranges took too long to hear of it")
 )
 
@@ -156,8 +157,7 @@ func (a *attempt) cut() error {
 }
 
 func (a *attempt) complete() ([]meta.Result, error) {
-	takenAt, agreed := a.wallClock()
-	own, cutAt := a.Wall(), time.Now()
+	cutAt := a.now()
 	a.pinner.beginSeal(a)
 	a.leaveTurn()
 	var sections [][]base.Extent
@@ -172,18 +172,32 @@ func (a *attempt) complete() ([]meta.Result, error) {
 	if finish.Sections, err = a.logSections(a.ts, a.tables, sections); err != nil {
 		return nil, err
 	}
+	takenAt, err := a.awaitDate(cutAt)
+	if err != nil {
+		return nil, err
+	}
 	for _, w := range a.taken {
 		claim := w.claim
-		if !agreed { // the claim's date is the last on which the nodes agreed. By this node's clock, a late snapshot might seem on time.
-			takenAt = claim.WallTime.Add(cutAt.Sub(w.came))
-		}
 		claim.WallTime = claim.WallTime.Add(time.Since(w.came))
-		claim.SetTakenAt(dateOfInstant(claim, takenAt, own))
+		claim.SetTakenAt(takenAt)
 		finish.Claims = append(finish.Claims, claim)
 	}
 	result, err := a.mustApply(a.ctx, &meta.Command{FinishPin: finish})
 	a.requestHeartbeats()
 	return result.Claims, err
+}
+
+// awaitDate dates the cut. A voter that has just started tells the time only with its second heartbeat.
+func (a *attempt) awaitDate(cutAt base.Time) (time.Time, error) {
+	for began := time.Now(); time.Since(began) < pinTime; {
+		if date, known := a.dateOf(cutAt, a.voters()); known {
+			return date, nil
+		}
+		if err := wait.For(a.ctx, searchPause); err != nil {
+			return time.Time{}, err
+		}
+	}
+	return time.Time{}, errUntimed
 }
 
 // broadcast runs one step of the pin, until it ends or no range has answered for pinTime. If it stalls while others wait, it fails with

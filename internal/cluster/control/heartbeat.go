@@ -31,6 +31,7 @@ type nodeReport struct {
 	served    time.Time     // when it last did not say that
 	wall      time.Time     // its time of day then
 	wallAt    time.Duration // when in the term that was, by the host's clock, which counts a suspension of this machine as the cluster's time does
+	dating    dating
 	catalog   meta.CatalogVersion
 	load      meta.Load
 	survey    Survey
@@ -163,6 +164,7 @@ func (l *Leader) heartbeat(hb *Heartbeat) (*Briefing, *base.Error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.record(hb)
+	l.recordDating(hb, catalog.Losses())
 	l.news = append(l.news, news...)
 	l.tellTime(hb, b, catalog.Losses(), logged)
 	b.Yielding = l.yielding

@@ -34,7 +34,6 @@ type Config struct {
 	Cluster txn.Cluster
 	Book    *route.Book
 	Logger  *slog.Logger
-	Wall    func() time.Time // this node's time of day
 
 	// Occupant returns the token of the store that answers at an address, or "".
 	Occupant func(ctx context.Context, addr string) string

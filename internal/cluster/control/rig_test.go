@@ -80,7 +80,7 @@ func newLeaderRig(t testing.TB) *leaderRig {
 	r := &leaderRig{t: t, tables: new(willingRanges)}
 	r.Leader = &Leader{
 		losing: semaphore.NewWeighted(1), unfetched: semaphore.NewWeighted(1 << 40), // its nodes fetch nothing unasked
-		Config: Config{Host: host, Cluster: r.tables, Book: route.NewBook(links), Logger: slog.New(slog.DiscardHandler), Wall: time.Now, MaxExports: 100},
+		Config: Config{Host: host, Cluster: r.tables, Book: route.NewBook(links), Logger: slog.New(slog.DiscardHandler), MaxExports: 100},
 		ctx:    t.Context(), replica: group, began: time.Now(), beganOnHost: host.Clock(), clock: clock{offset: 1, settled: true},
 		nodes: map[base.NodeID]*nodeReport{}, ranges: map[base.RangeID]*rangeReport{}, exports: map[meta.ExportID]*exportReport{},
 	}
@@ -102,7 +102,9 @@ func (r *leaderRig) report(wall time.Time, load meta.Load) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	load.DiskBytes, load.DiskFree = 1<<40, 1<<40
-	r.record(&Heartbeat{Node: 1, Wall: wall, Load: load})
+	hb := &Heartbeat{Node: 1, Wall: wall, Clock: Reckoning{Time: r.clock.at(r.elapsed()), Running: true}, Load: load}
+	r.record(hb)
+	r.recordDating(hb, 0)
 }
 
 func (r *leaderRig) apply(c meta.Command) meta.Result { return must.Get(r.mustApply(r.ctx, &c)) }

@@ -235,7 +235,7 @@ func (l *Leader) date(now *time.Time) *base.Error {
 	var known bool
 	*now, known = l.wallClock()
 	if !known {
-		return base.Errorf(base.Unavailable, "too few nodes have told the meta leader the time")
+		return errUntimed
 	}
 	return nil
 }

@@ -8,23 +8,44 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
-// wallClock returns the time of day on which the nodes agree, or false if too few have been heard lately.
-// No transaction depends on it: it sets off schedules, and says when an instant was.
+// wallClock returns a time of day that most voters' clocks have reached, or false if too few have been heard.
+// No transaction depends on it: it sets off schedules.
 func (l *Leader) wallClock() (time.Time, bool) {
-	members := l.members()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return agreedTime(l.wallClocks(members), timekeepers(members))
+	passed := l.voterClocks().Passed()
+	return passed, !passed.IsZero()
 }
 
-// dateOfInstant chooses between the agreed time of day at a cut and this node's own. The agreed time is behind by what the heartbeats took on their way,
-// and an instant that is dated too early would give a restore writes from after the time that it asks for.
-// So the later of the two counts, unless this node's clock may be wrong. A schedule's lateness goes by the agreed time alone, as its firing does.
-func dateOfInstant(c meta.Claim, agreed, own time.Time) time.Time {
-	if lag := own.Round(0).Sub(agreed); lag > 0 && lag <= meta.Agreement && (c.Snapshot == nil || c.Snapshot.Firing == nil) {
-		return agreed.Add(lag)
+// dating pairs a node's time of day with a moment of the cluster's time that is no later than its reading. It is zero if none is known.
+type dating struct {
+	wall time.Time
+	at   base.Time
+}
+
+// recordDating takes that pair from a heartbeat. A node's count of the cluster's time lags if anything, once a leader has told it the time. The caller holds l.mu.
+func (l *Leader) recordDating(hb *Heartbeat, losses uint32) {
+	if hb.Clock.Running && hb.Clock.Losses == losses && l.clock.settled {
+		l.nodes[hb.Node].dating = dating{hb.Wall.Round(0), min(hb.Clock.Time, l.clock.at(l.elapsed()))}
 	}
-	return agreed
+}
+
+// dateOf returns a time of day that a right clock had not passed at some moment of the cluster's time, or false if too few of the voters have been heard.
+// An instant that was dated too early would pass for one that was on time, or give a restore writes from after the time that it asks for.
+// So it goes by when each clock was read, and not by when the heartbeat came, and passes over as many readings as may be wrong.
+func (l *Leader) dateOf(moment base.Time, voters []base.NodeID) (time.Time, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var readings []time.Time
+	for _, id := range voters {
+		if r := l.nodes[id]; r != nil && r.dating.at != 0 {
+			readings = append(readings, r.dating.wall.Add(moment.Sub(r.dating.at)))
+		}
+	}
+	wrong := (len(voters) - 1) / 2
+	if len(readings) <= wrong {
+		return time.Time{}, false
+	}
+	slices.SortFunc(readings, time.Time.Compare)
+	return readings[wrong], true
 }
 
 // timekeepers counts the storage nodes that could still tell the time.
@@ -60,18 +81,8 @@ func (l *Leader) dateClaim(c *meta.Claim) {
 	}
 }
 
-// wallClocks returns the present time of day by each member that is up. The caller holds l.mu.
-func (l *Leader) wallClocks(members []meta.Node) (readings []time.Time) {
-	for _, n := range members {
-		if r := l.nodes[n.ID]; r != nil && l.up(n) && !r.wall.IsZero() {
-			readings = append(readings, l.wallOf(r))
-		}
-	}
-	return readings
-}
-
 // agreedTime returns the median of some clocks, or the earlier of the middle two. It needs at least two
-// clocks unless the cluster has only one node, so that no single wrong clock sets off a schedule early.
+// clocks unless the cluster has only one node, so that no single wrong clock lengthens a lease.
 func agreedTime(readings []time.Time, members int) (time.Time, bool) {
 	if len(readings) == 0 || len(readings) < min(2, members) {
 		return time.Time{}, false

@@ -121,7 +121,7 @@ func (n *node) startMember(db *store.Store) (*member, error) {
 	n.registerMetrics(m)
 
 	go n.meta.Lead(n.life, control.Config{
-		Host: m.host, Router: m.router, Cluster: m.link, Book: n.book, Logger: n.Logger, Wall: n.Clock.Wall,
+		Host: m.host, Router: m.router, Cluster: m.link, Book: n.book, Logger: n.Logger,
 		Occupant: n.peers.Occupant, Crashed: n.crashed, MaxExports: n.MaxExports, MemoryLimit: n.Memory.Limit, DeadAfter: n.DeadAfter, ExportDeadAfter: n.ExportDeadAfter, OneObserver: n.OneObserver,
 	})
 	n.leases.Start(n.life, m.host)

@@ -134,8 +134,9 @@ func (s *Sender) Run() {
 // heartbeat reports to the meta leader.
 func (s *Sender) heartbeat(activity []meta.Activity) outcome {
 	id, sent := s.cfg.Folder.Identity(), s.cfg.Machine.Now()
+	count := s.cfg.Clock.Reckoning() // before the time of day, so that a pause between the two cannot date an instant early
 	hb := &control.Heartbeat{
-		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: s.cfg.Host.Log.Seq(), MadeUp: s.cfg.Inquiry.MadeUp(), Wall: s.cfg.Machine.Wall(), Clock: s.cfg.Clock.Reckoning(), Map: meta.MapVersion(s.mapSeen.Load()),
+		Cluster: id.Cluster, Node: id.Node, Token: id.Token, Seq: s.cfg.Host.Log.Seq(), MadeUp: s.cfg.Inquiry.MadeUp(), Wall: s.cfg.Machine.Wall(), Clock: count, Map: meta.MapVersion(s.mapSeen.Load()),
 		Load: s.cfg.Load(), Survey: s.cfg.Keeper.TakeSurvey(), Activity: activity, Refuses: !s.cfg.Directory.IsCurrentAt(sent),
 	}
 	hb.Footprint, hb.Outages, hb.Unconfirmed = s.cfg.Footprint.Report(), s.cfg.Router.Outages.Hash(), s.cfg.Host.Unconfirmed()
