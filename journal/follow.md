@@ -12,7 +12,7 @@ It says nothing of a column that is added with a default, of `ALTER TYPE ... USI
 ## The rules
 
 1. **Before a batch is written, the catalog is looked at.** One query sums the `xmin` of the catalog's rows for the publication, without locking a table. So it also shows a change that was undone. Its snapshot must have every transaction of the batch, since the stream can send a commit before that is visible.
-2. **What the stream leaves out is read from the tables.** That is a whole table, a partition or one row. Such rows are *ahead* of the stream. The cluster is told how far before they are written, and applying the stream up to there makes every row exact.
+2. **What the stream leaves out is read from the tables.** That is [a whole table](bugs/follow-guesses.md) or one row. Such rows are *ahead* of the stream. The cluster is told how far before they are written, and applying the stream up to there makes every row exact.
 3. **A crash is the same case.** After a kill within a split, any row may be ahead up to the split's reach. So is any row of a copy that was resumed from a second snapshot. There is one way to recover, which is a new session from what the cluster has stored.
 4. **The slot is confirmed only up to a stored position.** So a slot that is further on was advanced or made again. That is checked after the stream has started, when nobody else can move it.
 5. **The log has a mark of the follower's after all that it has taken.** A log that lacks it [is another](bugs/follow-unseen.md#a-server-that-was-put-back), whatever its identifier and timeline say.
@@ -84,7 +84,7 @@ PostgreSQL is stopped in its immediate mode and does not sync, so no run has los
 | 15.2 | 2 | 225,000 | 608 | 40 | One cannot be set up, since that build lacks an ICU collation. |
 | 15.1 | 2 | 237,000 | 564 | 33 | The same, and **with a list of columns the follower tried again for ever.** |
 
-Release 15.1 sends an old tuple with all of the table's columns, whatever the publication lists. Releases before 15.2 are now refused. Releases 16 and 17 have not been run.
+Release 15.1 sends an old tuple with all of the table's columns, whatever the publication lists. It is refused, as are [all from before May 2025](bugs/follow-guesses.md#the-rule). Releases 16 and 17 have not been run.
 
 On 18.6, two more trials ran once and were not kept. In one, 175 crashes of PostgreSQL or kills of the follower, with the server busy, idle or writing other tables, never made it take the log for another.
 In the other, 547 rounds of random attaching, detaching, truncating and moving of rows, two thirds of them with the follower down, each ended with equal rows.

@@ -11,7 +11,7 @@
 **Cause.** The follower compared columns with the cluster's by name and type, so a fresh copy filled the old column. The backup could not tell which names in a grant meant the same columns at the earlier instant, and so dropped it whole.
 
 **Fix.** The follower notes each name that no longer stands for the same column of the same table, also across `--recopy`, and drops and adds that column before the copy. So it leaves grants, as in any table.
-If a condition is on it, the follower stops and names the key. A table that replaces another of its name still takes over its grants by the columns' names.
+If a condition is on it, the follower stops and names the key. A table that replaces another of its name is [a later entry's](follow-grants-by-name.md).
 
 A backup compares the drops of each name at the source's instant with those of the present, and lists the former. A grant loses only later columns. One with a condition on a later column is still left out, as it covers nothing of that instant in the running cluster either.
 

@@ -18,6 +18,8 @@ each with the follower running and with it killed, comparing exports with Postgr
 
 One more stopped the follower for good: text in a `WIN1252` or `SQL_ASCII` database that has no form in UTF-8. The server fails the stream at that row even once it is mended, and names no table. Now every table is copied afresh, which names the table or gets past the row.
 
+Most of these cases have since given way to [one rule](follow-guesses.md).
+
 The first fixes left four cases open. A second model, which had written none of the code, ended three of them and found five more, of which four lasted. All are below.
 
 ## A server that was put back

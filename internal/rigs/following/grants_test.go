@@ -50,6 +50,59 @@ func TestAGrantDoesNotPassToAnotherColumnOfTheSameName(t *testing.T) {
 	f.exits(1, `column "bank" is in the "where" of key`)
 }
 
+// refusesGrants waits until a follower has stopped for the grants on "people", and returns the code that keeps them.
+func (p *process) refusesGrants() string {
+	p.Helper()
+	p.exits(1, `table "people" is granted to the keys`)
+	_, rest, _ := strings.Cut(p.output(), "--keep-grants ")
+	return strings.Fields(rest)[0]
+}
+
+func TestAGrantPassesToAnotherTableOnlyIfAnAdminSaysSo(t *testing.T) {
+	const replace = `CREATE TABLE next (LIKE people INCLUDING ALL); INSERT INTO next VALUES (1, 7, '%s'); DROP TABLE people; ALTER TABLE next RENAME TO people;
+		ALTER PUBLICATION bank ADD TABLE people`
+	s := newStage(t, 1, people)
+	f := s.follow()
+	f.catchUp()
+	s.grant("partner", "id", "memo")
+	before := s.rowsOf("people")
+	s.sql(fmt.Sprintf(replace, "second"))
+	code := f.refusesGrants()
+	s.follow("--recopy", "--adopt").refusesGrants()
+	s.mustHave("people", before)
+	f = s.follow("--keep-grants", code)
+	f.matches("people")
+
+	s.sql(`ALTER TABLE people DROP CONSTRAINT next_pkey; ALTER TABLE people RENAME id TO was; ALTER TABLE people ADD id int DEFAULT 5;
+		ALTER TABLE people ADD PRIMARY KEY (id)`)
+	f.refusesGrants()
+	s.ok(s.client.DeleteKey(t.Context(), "partner"))
+	f = s.follow()
+	f.matches("people")
+
+	must.Get(s.client.CreateKey(t.Context(), client.Key{Name: "reader", Role: "reader", Tables: []string{"people"}}))
+	s.sql(fmt.Sprintf(replace, "third"))
+	f.refusesGrants()
+}
+
+func TestAnAdoptionPassesNoGrantToAnotherColumn(t *testing.T) {
+	s := newStage(t, 1, people+`; CREATE TABLE rates (id int PRIMARY KEY)`)
+	s.ok(s.client.CreateTable(t.Context(), client.Table{Name: "rates", PrimaryKey: []string{"id"}, Columns: []client.Column{{Name: "id", Type: "int64"}}}))
+	f := s.follow()
+	f.catchUp()
+	key := s.grant("partner", "id", "memo")
+	s.sql(`ALTER TABLE people RENAME memo TO was; ALTER TABLE people RENAME secret TO memo; ALTER PUBLICATION bank ADD TABLE rates`)
+	f.exits(1, "--adopt")
+	f = s.follow("--adopt")
+	f.matches("people")
+	pull := s.start("pull", "people", "-o", "-", "--key", key)
+	pull.exits(0, `{"id":1}`)
+
+	// As after a restore, nothing says what the names of an ordinary table stood for.
+	s.start("sources", "release", source).exits(0)
+	s.follow("--name", "again", "--adopt").refusesGrants()
+}
+
 func TestABackupOfASourceFromBeforeAChangeOfColumnsHasItsGrants(t *testing.T) {
 	s := newStage(t, 1, people)
 	f := s.follow()
@@ -74,10 +127,10 @@ func TestABackupAndItsRestoreNameTheGrantsThatTheyCannotHave(t *testing.T) {
 	s := newStage(t, 1, people+`; CREATE TABLE zones (id int PRIMARY KEY, n int); ALTER PUBLICATION bank ADD TABLE zones`)
 	f := s.follow()
 	f.catchUp()
-	// The follower stops at the last table, when it has changed the others.
+	// The follower stops at a row of the stream, when it has changed the tables.
 	must.Get(s.client.CreateKey(t.Context(), client.Key{Name: "zoned", Role: "partner", Grants: []client.Grant{{Table: "zones", Where: []client.Condition{{Column: "n", Op: "is null"}}}}}))
-	s.sql(`CREATE TABLE joined (id int PRIMARY KEY); ALTER PUBLICATION bank ADD TABLE joined; ALTER TABLE people ADD region int; ALTER TABLE zones DROP n`)
-	f.exits(1, `"zones" cannot change`)
+	s.sql(`CREATE TABLE joined (id int PRIMARY KEY); ALTER PUBLICATION bank ADD TABLE joined; ALTER TABLE people ADD region int; UPDATE people SET score = 'NaN'`)
+	f.exits(1, "cannot be held")
 	s.grant("early", "id", "memo")
 	s.grant("wider", "id", "region")
 	unplaced := client.Grant{Table: "people", Where: []client.Condition{{Column: "region", Op: "is null"}}}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -25,7 +26,7 @@ func TestEveryTypeIsCopiedAndFollowedExactly(t *testing.T) {
 		INSERT INTO "All" VALUES (1, `+values+`); CREATE PUBLICATION bank FOR ALL TABLES`)
 	f := s.follow()
 	f.catchUp()
-	s.sql(`INSERT INTO "All" VALUES (2, `+values+`)`, `ALTER TYPE mood ADD VALUE 'glad'`)
+	s.sql(`INSERT INTO "All" VALUES (2, ` + values + `)`)
 	f.matches()
 	const want = `{"id":%d,"a \"b":-32768,"b":9223372036854775807,"c":0.1,"d":1.0000000000000002e-300,"e":"-12.50","f":"1234500","g":"1.10","h":"NaN","i":true,` +
 		`"j":"é\"\\\n","k":"","l":"ab ","m":"AP8=","n":"0001-01-01","o":"2027-01-05T09:30:00.000001Z","p":"2027-01-05T04:00:00.000000Z",` +
@@ -90,13 +91,13 @@ func TestAValueThatCannotBeHeldStopsItUntilItIsMended(t *testing.T) {
 	s := newStage(t, 1, `CREATE TABLE odd (day date PRIMARY KEY, f float8, d numeric(9, 2), at timestamptz, j json, body text);
 		INSERT INTO odd (day, f) VALUES ('2027-01-01', 'NaN'); CREATE PUBLICATION bank FOR TABLE odd`)
 	s.follow().exits(1, `"odd"`, `"f"`, "2027-01-01", "Change or delete that row")
-	for column, value := range map[string]string{
-		"f": `'Infinity'`, "d": `'NaN'`, "at": `'infinity'`, "j": `'{"a":1,"a":2}'`, "body": `repeat('x', 2000000)`, "day": `'0044-03-15 BC'`,
+	for _, assignment := range []string{
+		`f = 'Infinity'`, `d = 'NaN'`, `at = 'infinity'`, `j = '{"a":1,"a":2}'`, `j = ' null'`, `body = repeat('x', 2000000)`, `day = '0044-03-15 BC'`,
 	} {
 		s.sql(`DELETE FROM odd; INSERT INTO odd VALUES ('2027-01-01')`)
 		f := s.follow()
 		f.matches()
-		s.sql(`UPDATE odd SET ` + column + ` = ` + value)
+		s.sql(`UPDATE odd SET ` + assignment)
 		f.exits(1, `"odd"`, "cannot be held", "Change or delete that row")
 		must.Equal(t, "the last whole instant", s.lines("odd"), []string{`{"day":"2027-01-01","f":null,"d":null,"at":null,"j":null,"body":null}` + "\n"})
 	}
@@ -113,9 +114,9 @@ func TestVerifyFindsADifference(t *testing.T) {
 	f = s.follow()
 	f.matches("accounts")
 	f.stop()
-	// Only a write to the catalog itself can hide a change from the follower.
-	s.sql(`UPDATE pg_attribute SET atthasmissing = false
-		WHERE attrelid = 'accounts'::regclass AND attname = 'tier'`)
+	at := s.source()
+	other := must.Get(s.client.Follow(t.Context(), client.SourceRequest{Name: source, Tables: at.Tables}))
+	s.ok(other.Commit(t.Context(), client.LogPosition{LSN: at.LSN, Time: at.Time}, client.Update("accounts", []byte(`{"id":1}`), []byte(`{"tier":2}`))))
 	s.follow().catchUp()
 	s.verify().exits(1, "differs: 100 rows")
 }

@@ -14,14 +14,15 @@ func TestEveryUnfitTableIsNamedBeforeAnythingIsMade(t *testing.T) {
 		CREATE TABLE silent (id int PRIMARY KEY); ALTER TABLE silent REPLICA IDENTITY NOTHING; CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE);
 		CREATE TABLE computed (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED); CREATE TABLE "no good" (id int PRIMARY KEY);
 		CREATE TABLE nested (id int PRIMARY KEY, inside fine); CREATE TABLE closed (id int PRIMARY KEY); REVOKE SELECT ON closed FROM follower;
-		CREATE TABLE guarded (id int PRIMARY KEY); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; CREATE SCHEMA other; CREATE TABLE other.fine (id int PRIMARY KEY)`)
+		CREATE TABLE guarded (id int PRIMARY KEY); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; CREATE SCHEMA other; CREATE TABLE other.fine (id int PRIMARY KEY);
+		CREATE TABLE fees (id int PRIMARY KEY, amount money); CREATE DOMAIN acl AS aclitem[]; CREATE TABLE rights (id int PRIMARY KEY, acl acl); CREATE TABLE refs (id int PRIMARY KEY, ref regclass)`)
 	s.follow().exits(1, "CREATE PUBLICATION")
 	s.sql(`CREATE PUBLICATION bank FOR ALL TABLES WITH (publish = 'insert, update')`)
 	s.follow().exits(1, "omits delete and truncate")
 	s.sql(`ALTER PUBLICATION bank SET (publish = 'insert, update, delete, truncate')`)
 	s.follow().exits(1, `"keyless" has no primary key`, `"by_bytes" cannot be held`, `"silent" has a replica identity without`, `"deferred" has a deferrable`,
 		`"computed" has the generated column "twice"`, `"no good" cannot be held`, `"nested" has the column "inside"`, `"closed" has the column "id", which this role may not read`,
-		`"guarded" has row security`, `"fine" has the name of a table in schema "other"`)
+		`"fees" has the column "amount" of type money`, `"rights" has the column "acl"`, `"refs" has the column "ref"`, `"guarded" has row security`, `"fine" has the name of a table in schema "other"`)
 	s.start("follow", s.pg.URL("nobody:"+password, "postgres"), "--publication", source).exits(1, "does not exist")
 	s.start("follow", "postgres://follower:"+password+"/x@host/db", "--publication", source).exits(2)
 	s.start("sources", "verify", s.url(), source).exits(2)
@@ -64,8 +65,8 @@ func TestChangesOfColumns(t *testing.T) {
 	const touch = `UPDATE accounts SET balance = balance + 1 WHERE id < 10`
 	play(t, accounts, "accounts", []step{
 		{false, []string{touch, `ALTER TABLE accounts ADD note text`, `UPDATE accounts SET note = 'x' WHERE id = 50`}},
-		{false, []string{touch, `ALTER TABLE accounts DROP owner`, touch}},
-		{false, []string{`ALTER TABLE accounts ALTER note TYPE varchar, ALTER balance SET NOT NULL`, touch}},
+		{true, []string{touch, `ALTER TABLE accounts DROP owner`, touch}},
+		{true, []string{`ALTER TABLE accounts ALTER note TYPE varchar, ALTER balance SET NOT NULL`, touch}},
 		{false, []string{touch, `VACUUM FULL accounts`, touch}},
 		{true, []string{`ALTER TABLE accounts ADD tier int NOT NULL DEFAULT 3`}},
 		{true, []string{`ALTER TABLE accounts ADD number serial`}},
@@ -75,6 +76,9 @@ func TestChangesOfColumns(t *testing.T) {
 		{true, []string{`UPDATE accounts SET memo = 'old'; ALTER TABLE accounts DROP memo; ALTER TABLE accounts ADD memo text`}},
 		{true, []string{`ALTER TABLE accounts RENAME tier TO grade; UPDATE accounts SET grade = 'high'; ALTER TABLE accounts RENAME grade TO tier`}},
 		{true, []string{`ALTER TABLE accounts ADD a text; UPDATE accounts SET a = 'old'; ALTER TABLE accounts DROP a; ALTER TABLE accounts ADD a text`}},
+		{true, []string{`ALTER TABLE accounts ADD owner bigint; UPDATE accounts SET owner = balance * 100; ALTER TABLE accounts RENAME owner TO cents`}},
+		{true, []string{`ALTER TABLE accounts ADD b text; UPDATE accounts SET b = 'old'; ALTER TABLE accounts RENAME b TO c; ALTER TABLE accounts ADD b text`}},
+		{true, []string{`ALTER TABLE accounts ADD net cidr; UPDATE accounts SET net = '10.0.0.1/32'; ALTER TABLE accounts ALTER net TYPE inet`}},
 	})
 }
 
@@ -97,7 +101,10 @@ func TestPartitions(t *testing.T) {
 		{false, []string{`UPDATE entries SET day = 2 WHERE id < 10`}},
 		{false, []string{`CREATE TABLE day3 PARTITION OF entries FOR VALUES IN (3)`}},
 		{false, []string{`INSERT INTO entries VALUES (3, 1, 'third')`}},
-		{false, []string{`CREATE TABLE day4 (memo text, id int NOT NULL, day int NOT NULL); INSERT INTO day4 VALUES ('brought', 1, 4), ('brought', 2, 4); REVOKE ALL ON day4 FROM follower`,
+		{false, []string{`CREATE TABLE day6 PARTITION OF entries FOR VALUES IN (6)`, `INSERT INTO entries VALUES (6, 1, 'at once')`}},
+		{false, []string{`CREATE TABLE day7 (LIKE entries)`, `ALTER TABLE entries ATTACH PARTITION day7 FOR VALUES IN (7)`}},
+		{true, []string{`CREATE TABLE day8 (LIKE entries); INSERT INTO day8 VALUES (8, 1, 'brought'); ALTER TABLE entries ATTACH PARTITION day8 FOR VALUES IN (8)`}},
+		{true, []string{`CREATE TABLE day4 (memo text, id int NOT NULL, day int NOT NULL); INSERT INTO day4 VALUES ('brought', 1, 4), ('brought', 2, 4); REVOKE ALL ON day4 FROM follower`,
 			`ALTER TABLE entries ATTACH PARTITION day4 FOR VALUES IN (4)`, `UPDATE entries SET memo = 'changed' WHERE id = 2`}},
 		{true, []string{`TRUNCATE day3`}},
 		{true, []string{`ALTER TABLE entries DETACH PARTITION day1`}},
@@ -136,6 +143,27 @@ func TestTablesJoinAndLeave(t *testing.T) {
 	f.matches("accounts")
 	s.sql(`DROP PUBLICATION bank; DELETE FROM accounts WHERE id = 2; CREATE PUBLICATION bank FOR TABLE accounts`)
 	f.matches("accounts")
+}
+
+func TestATableThatCannotBeDeletedStaysTheSources(t *testing.T) {
+	s := newStage(t, 1, accounts+documents+`ALTER PUBLICATION bank ADD TABLE docs`)
+	f := s.follow()
+	f.catchUp()
+	live := must.Get(s.client.CreateExport(t.Context(), client.ExportRequest{Table: "docs"}))
+	s.sql(`ALTER PUBLICATION bank DROP TABLE docs`, `UPDATE accounts SET balance = 1`)
+	f.exits(1, "--drop docs")
+	before := s.source()
+	for range 2 {
+		s.follow("--drop", "docs").exits(1, `"docs" cannot be deleted`)
+		export, _, err := s.download(client.ExportRequest{Table: "docs"})
+		s.ok(err)
+		must.Equal(t, "the export's source", export.Source, &client.SourcePosition{Name: source, LSN: before.LSN, Time: before.Time})
+	}
+	s.ok(s.client.DeleteExport(t.Context(), live.ID))
+	f = s.follow("--drop", "docs")
+	f.matches("accounts")
+	f.hasNotSaid("afresh")
+	must.Equal(t, "the tables", len(must.Get(s.client.Tables(t.Context()))), 1)
 }
 
 func TestAnOrdinaryTableIsReplacedOnlyWithAdopt(t *testing.T) {

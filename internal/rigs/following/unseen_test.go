@@ -49,7 +49,6 @@ func TestLabelsOfEnumsThatChangeUnseen(t *testing.T) {
 	f = f.missing(`ALTER TYPE state ADD VALUE 'snet'`, `INSERT INTO orders VALUES (2, 'snet')`, `ALTER TYPE state RENAME VALUE 'snet' TO 'sent'`,
 		`CREATE TYPE size AS ENUM ('smal'); ALTER TABLE orders ADD size size; INSERT INTO orders VALUES (3, 'new', 'smal'); ALTER TYPE size RENAME VALUE 'smal' TO 'small'`)
 	f.matches("orders")
-	f.hasNotSaid("afresh")
 	f = f.missing(`ALTER TYPE kind ADD VALUE 'wier'`, `INSERT INTO kinds VALUES ('wier')`, `ALTER TYPE kind RENAME VALUE 'wier' TO 'wire'`,
 		`ALTER TYPE state RENAME VALUE 'sent' TO 'gone'; INSERT INTO orders VALUES (4, 'gone'); ALTER TYPE state RENAME VALUE 'gone' TO 'sent'`)
 	f.matches("orders", "kinds")
@@ -72,8 +71,9 @@ func TestKeysAndPartitionsThatChangeUnseen(t *testing.T) {
 		t.Log(transactions)
 		f.matches("plain", "parted")
 	}
-	f = f.missing(`CREATE TABLE part3 PARTITION OF parted FOR VALUES FROM (30) TO (40); INSERT INTO parted VALUES (31, 1); TRUNCATE part3; INSERT INTO parted VALUES (32, 1)`,
-		`REINDEX TABLE CONCURRENTLY plain`)
+	f = f.missing(`CREATE TABLE part3 PARTITION OF parted FOR VALUES FROM (30) TO (40); INSERT INTO parted VALUES (31, 1); TRUNCATE part3; INSERT INTO parted VALUES (32, 1)`)
+	f.matches("parted")
+	f = f.missing(`REINDEX TABLE CONCURRENTLY plain`)
 	f.matches("plain", "parted")
 	f.hasNotSaid("afresh")
 
@@ -100,10 +100,29 @@ func TestRowsThatMoveToANewPartitionStay(t *testing.T) {
 	const moveOut = `CREATE TABLE part%[1]d (LIKE parted); WITH moved AS (DELETE FROM rest WHERE id / 10 = %[1]d RETURNING *) INSERT INTO part%[1]d SELECT * FROM moved;`
 	const attach = `ALTER TABLE parted ATTACH PARTITION part%[1]d FOR VALUES FROM (%[1]d0) TO (%[1]d9)`
 	play(t, parted+`CREATE TABLE rest PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (11, 1), (21, 2), (31, 3), (41, 4)`, "parted", []step{
-		{false, []string{fmt.Sprintf(moveOut+attach, 1)}},
-		{false, []string{fmt.Sprintf(moveOut, 2), fmt.Sprintf(attach, 2)}},
-		{false, []string{`UPDATE parted SET id = 99 WHERE id = 31; CREATE TABLE part3 (LIKE parted); INSERT INTO part3 VALUES (31, 0);` + fmt.Sprintf(attach, 3)}},
+		{true, []string{fmt.Sprintf(moveOut+attach, 1)}},
+		{true, []string{fmt.Sprintf(moveOut, 2), fmt.Sprintf(attach, 2)}},
+		{true, []string{`UPDATE parted SET id = 99 WHERE id = 31; CREATE TABLE part3 (LIKE parted); INSERT INTO part3 VALUES (31, 0);` + fmt.Sprintf(attach, 3)}},
 	})
+}
+
+func TestATableThatIsAPartitionForAWhile(t *testing.T) {
+	s := newStage(t, 1, `CREATE TABLE plain (id int PRIMARY KEY); CREATE PUBLICATION bank FOR ALL TABLES WITH (publish_via_partition_root)`)
+	f := s.follow()
+	f.catchUp()
+	f.missing(`CREATE TABLE root (id int PRIMARY KEY) PARTITION BY RANGE (id); ALTER TABLE root ATTACH PARTITION plain DEFAULT`, `INSERT INTO plain VALUES (1)`,
+		`ALTER TABLE root DETACH PARTITION plain; DROP TABLE root`).matches("plain")
+}
+
+func TestAnOverdueSnapshotHasNoLaterColumns(t *testing.T) {
+	for _, migration := range []string{`ALTER TABLE accounts ADD cents bigint`, `ALTER TABLE accounts DROP balance`} {
+		t.Run(migration, func(t *testing.T) {
+			f := newStage(t, 1, accounts).follow()
+			f.catchUp()
+			_, err := f.missingATime("accounts", nil, []string{migration})
+			f.ok(err)
+		})
+	}
 }
 
 func TestATruncationDoesNotEmptyALaterPartition(t *testing.T) {
@@ -126,6 +145,22 @@ func TestACopyLeavesOutAPartitionThatComesAndGoes(t *testing.T) {
 		return nil
 	}))
 	must.Equal(t, "the rows that were read", rows, 1)
+}
+
+func TestACopyReadsNothingElseThatHasGotItsNames(t *testing.T) {
+	s := newStage(t, 1, people+`; CREATE TABLE private (LIKE people); INSERT INTO private TABLE people`)
+	conn := must.Get(must.Get(upstream.NewServer(s.url())).Connect(t.Context()))
+	defer conn.Close()
+	described := must.Get(conn.Describe(t.Context(), source)).Table("people")
+	for _, exchange := range []string{`ALTER TABLE people RENAME memo TO was; ALTER TABLE people ADD memo text`, `DROP TABLE people; ALTER TABLE private RENAME TO people`} {
+		s.sql(exchange)
+		reader := must.Get(must.Get(upstream.NewServer(s.url())).Connect(t.Context()))
+		err := reader.ReadSpan(t.Context(), described, upstream.Span{}, true, func(schema.Row) error { return nil })
+		reader.Close()
+		if err == nil || upstream.NeedsPerson(err) {
+			t.Errorf("a read after %q gives %v", exchange, err)
+		}
+	}
 }
 
 // missingATime runs some transactions on each side of a scheduled time while there is no follower, and then lets one catch up.

@@ -26,8 +26,8 @@ func newFollowCommand() *cobra.Command {
 		Short: "Keep the tables of a live PostgreSQL in the cluster",
 		Long: `Follow creates the tables of a PostgreSQL publication, copies them, and then applies every
 transaction until it is stopped. Each export of them is a state that PostgreSQL had between two
-transactions. It needs an admin's key, PostgreSQL 15.2 or later with wal_level = logical, and a
-role that has REPLICATION and may read the tables. Give the password in PGPASSWORD or ~/.pgpass.
+transactions. It needs an admin's key, PostgreSQL 15.13, 16.9, 17.5 or later with wal_level = logical,
+and a role that has REPLICATION and may read the tables. Give the password in PGPASSWORD or ~/.pgpass.
 
 It outlasts outages of either side, and goes on where it was when it is run again. A second
 follower of one name takes over, and the first stops. What cannot be followed stops it too.`,
@@ -41,6 +41,7 @@ follower of one name takes over, and the first stops. What cannot be followed st
 	cmd.Flags().BoolVar(&options.Adopt, "adopt", false, "replace the rows of ordinary tables that have the same names")
 	cmd.Flags().BoolVar(&options.Recopy, "recopy", false, "copy the tables afresh if the slot is lost or the server is another, in place of stopping")
 	cmd.Flags().StringSliceVar(&options.Drop, "drop", nil, "delete these `tables` from the cluster if they have left the publication or have another key")
+	cmd.Flags().StringVar(&options.KeepGrants, "keep-grants", "", "let grants cover tables that may be others than were granted, by the `code` that the follower has printed")
 	cmd.Flags().StringVar(&metrics, "metrics", "", "serve /metrics, without a key, at this `address`, such as 127.0.0.1:7410")
 	cmd.RunE = flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
 		if options.Publication == "" {

@@ -25,6 +25,8 @@ const (
 	splitFor      = 2 * time.Second
 	pinsPerSplit  = 20
 	slotLookEvery = 5 * time.Second
+	// straddleFrom is how long before a scheduled time a follower of transactions without a time only watches the log's end.
+	straddleFrom = 2 * idleRound
 )
 
 // applier writes the stream to the cluster.
@@ -43,6 +45,9 @@ type applier struct {
 	// probe is the latest look at PostgreSQL, and unpassed has earlier ones that the position has yet to pass.
 	probe    upstream.Probe
 	unpassed []upstream.Probe
+	// cutoff is at the next scheduled time, as of the start of a round. The transactions without a time that have been applied had committed by undatedUntil.
+	cutoff       cutoff
+	undatedUntil time.Time
 	// releaseAt is the position from which the source may be released, if someone waits for that.
 	releaseAt                       changes.LSN
 	probedAt, committedAt, slotSeen time.Time
@@ -70,7 +75,7 @@ func (s *session) stream(ctx context.Context) error {
 	}
 	reach := max(changes.LSN(source.Reach), s.note.Reach)
 	a := &applier{
-		session: s, changes: stream, queue: newQueue(), probe: s.publication.Probe, rowsAhead: changes.NewAhead(reach),
+		session: s, changes: stream, queue: newQueue(), probe: s.publication.Probe, probedAt: s.describedAt, rowsAhead: changes.NewAhead(reach),
 		place: place{time: latest(source.Time, s.note.Time), split: source.Split || position < reach, reach: reach, ahead: reach},
 	}
 	s.Notify(fmt.Sprintf("following publication %q from %v", s.Publication, s.note.start(position)))
@@ -83,9 +88,7 @@ func (s *session) stream(ctx context.Context) error {
 		return err
 	}
 	// The stream can never pass that row, and does not say whose it is. A copy fails with the table's name unless the row has been mended.
-	for _, n := range s.note.Tables {
-		n.Stale = "may have had text that is not Unicode (" + err.Error() + ")"
-	}
+	s.note.copyAll("may have had text that is not Unicode (" + err.Error() + ")")
 	return cmp.Or(s.save(ctx), errReshaped)
 }
 
@@ -96,7 +99,10 @@ func (a *applier) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		b := a.next(pending, a.due())
+		if err = a.placeCutoff(ctx, pending); err != nil {
+			return err
+		}
+		b := a.next(pending, a.cutoff)
 		stuck = len(b.pieces) == 0 && !b.atDue
 		err = a.apply(ctx, b, len(pending) > len(b.pieces) && sizeOf(pending[len(b.pieces):]).exceeds(atomically))
 		if gap, ok := errors.AsType[*changes.Gap](err); ok {
@@ -116,6 +122,27 @@ func (a *applier) due() time.Time {
 		return source.Due
 	}
 	return time.Time{}
+}
+
+// placeCutoff finds out as much as it can of where the log ended at the next scheduled time, if some pieces may need that.
+func (a *applier) placeCutoff(ctx context.Context, pending []changes.Piece) error {
+	a.cutoff = a.cutoff.movedTo(a.due(), a.undatedUntil)
+	a.cutoff.narrow(max(a.position, a.reach), 0) // if that is later, the time is given up anyway
+	a.cutoff.takeProbe(a.probe)
+	a.cutoff.takePieces(pending)
+	unplaced := slices.ContainsFunc(pending, a.cutoff.cannotPlace)
+	if !unplaced && a.undatedUntil.IsZero() || a.cutoff.time.IsZero() || a.cutoff.to != 0 {
+		return nil
+	}
+	if a.cutoff.time.Sub(a.probe.Time)-time.Since(a.probedAt) < straddleFrom {
+		from, to, err := a.conn.Straddle(ctx, a.cutoff.time)
+		a.cutoff.narrow(from, to)
+		return err
+	}
+	if unplaced {
+		return a.look(ctx)
+	}
+	return nil
 }
 
 // idleWait ends in time for the next heartbeat or scheduled snapshot.
@@ -174,10 +201,10 @@ func (a *applier) apply(ctx context.Context, b batch, backlog bool) error {
 	return a.commit(ctx, batch{atDue: b.atDue, after: a.place}, nil)
 }
 
-// overshot reports whether the tables already have something from after the next scheduled time.
+// overshot reports whether the tables already have something from after the next scheduled time, or may have with a batch.
 func (a *applier) overshot(b batch) bool {
-	due := a.due()
-	return !due.IsZero() && (b.after.time.After(due) || b.atDue && !b.after.isWhole())
+	due := a.cutoff
+	return !due.time.IsZero() && (due.passed || b.after.time.After(due.time) || b.atDue && !b.after.isWhole() || slices.ContainsFunc(b.pieces, due.cannotPlace))
 }
 
 // check returns once the catalog is known to have been as the session describes it for all of a batch.
@@ -187,7 +214,7 @@ func (a *applier) check(ctx context.Context, b batch, afresh bool) error {
 		pieces = []changes.Piece{*b.gap}
 	}
 	unseen := func(p changes.Piece) bool {
-		return max(p.Reach, p.End) > a.probe.Flushed || !p.Time.IsZero() && !a.probe.Sees(p.XID)
+		return max(p.Reach, p.End) > a.probe.Flushed || p.XID != 0 && !a.probe.Sees(p.XID)
 	}
 	for pause := time.Duration(0); afresh || slices.ContainsFunc(pieces, unseen); pause = min(2*pause+time.Millisecond, idleRound) {
 		if err := wait.For(ctx, pause); err != nil {
@@ -204,8 +231,8 @@ func (a *applier) check(ctx context.Context, b batch, afresh bool) error {
 			return err
 		}
 	}
-	// The stream cannot pass the middle of a record, where an open transaction can leave the flushed log for many seconds.
-	if len(pieces) == 0 && len(a.unpassed) > 0 && a.probe.Time.Sub(a.unpassed[0].Time) > idleRound && a.unpassed[0].Flushed == a.probe.Flushed {
+	// The stream cannot pass what is not on the disk, where an open transaction, or commits that do not wait, can leave the log's end for many seconds.
+	if len(pieces) == 0 && len(a.unpassed) > 0 && a.probe.Time.Sub(a.unpassed[0].Time) > idleRound && a.unpassed[0].Logged > a.probe.Flushed {
 		if _, _, err := a.mark(ctx); err != nil {
 			return err
 		}
@@ -231,7 +258,11 @@ func (a *applier) look(ctx context.Context) error {
 		}
 		probe = a.publication.Probe
 	}
+	if a.clockWentBack(probe) {
+		return errReshaped
+	}
 	a.probe, a.probedAt = probe, time.Now()
+	a.cutoff.takeProbe(probe)
 	a.unpassed = append(a.unpassed[:min(len(a.unpassed), mostUnpassed)], probe)
 	return nil
 }
@@ -256,14 +287,11 @@ func (a *applier) describeAgain(ctx context.Context) error {
 	return nil
 }
 
-func (a *applier) leapToPresent(ctx context.Context, b *batch) error {
-	at, now, err := a.mark(ctx)
-	if err != nil {
+func (a *applier) leapToPresent(ctx context.Context, b *batch) (err error) {
+	if a.writing, err = a.leap(ctx); err != nil {
 		return err
 	}
-	if a.writing, err = a.leap(ctx, at, now); err != nil {
-		return err
-	}
+	at := a.note.Reach
 	a.split, a.reach, a.ahead, a.time = true, max(a.reach, at), max(a.ahead, at), latest(a.time, a.note.Time)
 	b.after.reach, b.after.ahead, b.after.time = a.reach, a.ahead, latest(b.after.time, a.time)
 	b.split, b.atDue = true, false
@@ -315,6 +343,9 @@ func (a *applier) writeSplit(ctx context.Context, b *batch, writes []changes.Wri
 
 // pass moves on past a batch.
 func (a *applier) pass(b batch) {
+	if slices.ContainsFunc(b.pieces, changes.Piece.IsUndated) {
+		a.undatedUntil = a.probe.Until
+	}
 	a.place = b.after
 	a.Progress.appliedRows.Add(int64(sizeOf(b.pieces).rows))
 	a.queue.drop(len(b.pieces))
@@ -329,7 +360,7 @@ func (a *applier) commit(ctx context.Context, b batch, ops []client.Op) error {
 	b.after.split, b.after.time = false, at.Time
 	a.pass(b)
 	a.writing, a.committedAt = nil, time.Now()
-	a.unpassed = slices.DeleteFunc(a.unpassed, func(p upstream.Probe) bool { return p.Flushed <= a.position })
+	a.unpassed = slices.DeleteFunc(a.unpassed, func(p upstream.Probe) bool { return p.Logged <= a.position })
 	a.changes.Confirm(a.position)
 	a.Progress.reached(at, a.probe.Time.Add(time.Since(a.probedAt)))
 	return a.releaseIfAsked(ctx)
@@ -337,12 +368,12 @@ func (a *applier) commit(ctx context.Context, b batch, ops []client.Op) error {
 
 // timeAfter returns the latest time up to which a batch is known to leave no commit out. It is the scheduled time only if the tables are exactly as they were then.
 func (a *applier) timeAfter(b batch) time.Time {
-	due, complete := a.due(), b.after.time
+	due, complete := a.cutoff.time, b.after.time
 	if complete.Equal(due) { // another commit may have the same time
 		complete = complete.Add(-time.Microsecond)
 	}
 	for _, p := range a.unpassed {
-		if p.Flushed <= b.after.position {
+		if p.Logged <= b.after.position {
 			complete = latest(complete, p.Time)
 		}
 	}

@@ -62,7 +62,7 @@ type batch struct {
 
 // next returns a batch that ends between two transactions if it can, and passes neither a scheduled time nor the first whole position after a leap.
 // It is empty while a transaction that may still fit in one of the cluster's is incomplete.
-func (p place) next(pending []changes.Piece, due time.Time) batch {
+func (p place) next(pending []changes.Piece, due cutoff) batch {
 	b := batch{split: p.split || sizeOf(pending).exceeds(behind)}
 	whole, taken := b.take(p, pending, due)
 	if whole == 0 && !b.atDue && !b.split && taken < len(pending) {
@@ -90,7 +90,7 @@ func (p place) next(pending []changes.Piece, due time.Time) batch {
 }
 
 // take returns how many pieces fit, and how many of those end with a whole transaction.
-func (b *batch) take(p place, pending []changes.Piece, due time.Time) (whole, taken int) {
+func (b *batch) take(p place, pending []changes.Piece, due cutoff) (whole, taken int) {
 	limit, sum := atomically, size{}
 	if b.split {
 		limit = parallel
@@ -98,7 +98,7 @@ func (b *batch) take(p place, pending []changes.Piece, due time.Time) (whole, ta
 	for ; taken < len(pending); taken++ {
 		piece := &pending[taken]
 		sum = sum.plus(piece)
-		b.atDue = whole == taken && (taken > 0 || !p.inside) && !due.IsZero() && piece.Time.After(due)
+		b.atDue = whole == taken && (taken > 0 || !p.inside) && due.precedes(piece)
 		if b.atDue || piece.Gap != nil || sum.exceeds(limit) && (taken > 0 || !b.split) {
 			break
 		}

@@ -29,7 +29,7 @@ func TestBatchesAreBoundedAndStopAtAScheduledTime(t *testing.T) {
 		due, at := time.Unix(int64(last), 5e8), place{position: 5}
 		for arrived := 0; len(stream) > 0; {
 			arrived = min(arrived+rapid.IntRange(1, 150).Draw(t, "arrivals"), len(stream))
-			b := at.next(stream[:arrived], due)
+			b := at.next(stream[:arrived], cutoff{time: due})
 			switch sum := sizeOf(b.pieces); {
 			case sum.exceeds(parallel), !b.split && (sum.exceeds(atomically) || b.after.inside):
 				t.Fatalf("a batch has %v, and leads to %+v", sum, b.after)
@@ -52,8 +52,8 @@ func TestBatchesAreBoundedAndStopAtAScheduledTime(t *testing.T) {
 func TestTransactionsBeforeAGapAreAppliedFirst(t *testing.T) {
 	stream := append(transaction(1, 5), transaction(2, 1500)...)
 	stream[2].End, stream[2].Gap = 0, &changes.Gap{}
-	first := place{position: 5}.next(stream, time.Time{})
-	second := first.after.next(stream[1:], time.Time{})
+	first := place{position: 5}.next(stream, cutoff{})
+	second := first.after.next(stream[1:], cutoff{})
 	if len(first.pieces) != 1 || first.gap != nil || len(second.pieces) != 0 || second.gap == nil {
 		t.Errorf("the batches are %+v and %+v", first, second)
 	}

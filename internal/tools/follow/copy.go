@@ -51,11 +51,7 @@ func (s *session) leapToSnapshot(ctx context.Context) (*upstream.Snapshot, conte
 	if err != nil {
 		return nil, nil, err
 	}
-	var writing context.Context
-	_, now, err := s.mark(ctx)
-	if err == nil {
-		writing, err = s.leap(ctx, snapshot.Position, now)
-	}
+	writing, err := s.leap(ctx)
 	if err != nil {
 		snapshot.Close()
 		return nil, nil, err

@@ -45,6 +45,8 @@ type Options struct {
 	Recopy bool
 	// Drop has the tables that it may delete from the cluster, in place of stopping, if they have left the publication or have another key.
 	Drop []string
+	// KeepGrants is the code by which an admin has confirmed that grants may cover what the publication's names stand for.
+	KeepGrants string
 	// Notify is told of progress and of failures that may pass. It may be called from several goroutines at once.
 	Notify func(message string)
 	// Progress must not be nil.
@@ -60,6 +62,8 @@ type run struct {
 	follower *client.Follower
 	slot     string
 	claimed  chan struct{}
+	// saved is the last note that the cluster is known to have had.
+	saved string
 	// last is the connection of the last session, if its log was proven. While it lives, the next session needs no proof.
 	last *upstream.Conn
 }

@@ -9,9 +9,9 @@ import (
 )
 
 func sampleNote() *note {
-	shape := upstream.Shape{Published: "1", Key: []string{"id"}, Columns: []upstream.ColumnShape{{Name: "id", Number: 1, Type: "bigint"}}, LastColumn: 1, Storage: map[uint32]string{7: "0 7"}}
+	shape := upstream.Shape{Published: "1", Key: []string{"id"}, Columns: []upstream.ColumnShape{{Name: "id", Number: 1}}, LastColumn: 1, Storage: map[uint32]string{7: "0 7"}}
 	left := []*spanNote{{upstream.Span{From: []byte(`{"id":5}`)}, true}}
-	return &note{Format: noteFormat, Slot: "tidemark_a_b", Start: 8, Tables: map[string]*tableNote{
+	return &note{Format: noteFormat, Strict: true, Slot: "tidemark_a_b", Start: 8, Tables: map[string]*tableNote{
 		"a": {Shape: shape, History: changes.History{Copied: 1 << 60}, Copy: &copyNote{Left: left}},
 	}}
 }
@@ -25,6 +25,15 @@ func TestANoteIsReadBack(t *testing.T) {
 			t.Errorf("%q gives %v", foreign, err)
 		}
 	}
+}
+
+func TestTheTablesOfAnEarlierReleaseAreCopiedAfresh(t *testing.T) {
+	earlier := sampleNote()
+	earlier.Strict = false
+	read := must.Get(decodeNote(earlier.encode()))
+	must.Equal(t, "the cause", read.Tables["a"].Stale, "was copied by an earlier release")
+	must.Equal(t, "the shape, on which grants rest", read.Tables["a"].Shape, earlier.Tables["a"].Shape)
+	must.Equal(t, "whether it is copied only once", read.Strict, true)
 }
 
 func FuzzNote(f *testing.F) {

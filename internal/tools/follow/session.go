@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,13 +19,13 @@ type session struct {
 	*run
 	conn        *upstream.Conn
 	publication *upstream.Publication
+	describedAt time.Time
 	// proven says that the log which conn reaches is known to be the one that has been followed. Its marks vouch for that up to marked.
 	proven bool
 	marked changes.LSN
 
 	noteMu sync.Mutex // held to change or save the note during a copy
 	note   *note
-	saved  string
 }
 
 func (r *run) session(ctx context.Context) (err error) {
@@ -36,6 +37,9 @@ func (r *run) session(ctx context.Context) (err error) {
 	r.keep(nil)
 	defer s.close()
 	if err = s.open(ctx); err != nil {
+		return err
+	}
+	if err = s.followClock(ctx); err != nil {
 		return err
 	}
 	if err = s.prepareTables(ctx); err == nil {
@@ -76,6 +80,7 @@ func (s *session) open(ctx context.Context) error {
 	if s.publication, err = s.conn.Describe(ctx, s.Publication); err != nil {
 		return err
 	}
+	s.describedAt = time.Now()
 	if s.follower == nil {
 		err = s.takeOver(ctx)
 	}
@@ -157,10 +162,9 @@ func (s *session) withPublished(names []string) []string {
 
 // examine reads the source's note, and refuses to go on where the options do not allow what that takes. It returns why the stream cannot continue the source, if it cannot.
 func (s *session) examine(ctx context.Context, source client.Source) (_ upstream.Origin, lost string, err error) {
-	if s.note, err = decodeNote(source.Note); err != nil {
+	if err = s.readNote(source); err != nil {
 		return upstream.Origin{}, "", err
 	}
-	s.saved = source.Note
 	origin, lost, err := s.server.Identify(ctx, s.note.Origin, s.note.furthest(source))
 	if err == nil && lost == "" && s.note.Start != 0 {
 		lost, err = s.slotFault(ctx, changes.LSN(source.LSN))
@@ -173,8 +177,29 @@ func (s *session) examine(ctx context.Context, source client.Source) (_ upstream
 	case lost != "" && !s.Recopy:
 		return origin, "", needsRecopy(lost)
 	}
-	_, err = s.tablesToDrop(ctx, source.Tables)
-	return origin, lost, err
+	existing, err := s.clusterTables(ctx)
+	if err != nil {
+		return origin, "", err
+	}
+	drop, err := s.tablesToDrop(existing, source.Tables)
+	if err != nil {
+		return origin, "", err
+	}
+	filled := slices.DeleteFunc(s.withPublished(nil), func(name string) bool {
+		_, exists := existing[name]
+		return !exists || slices.Contains(drop, name) || !s.Adopt && !slices.Contains(source.Tables, name)
+	})
+	return origin, lost, s.checkGrants(ctx, origin, filled)
+}
+
+// readNote keeps what the names stand for if the cluster has erased the note during this run, as it does when a table is adopted.
+func (s *session) readNote(source client.Source) (err error) {
+	s.saved = cmp.Or(source.Note, s.saved)
+	s.note, err = decodeNote(s.saved)
+	if err == nil && source.Note == "" {
+		s.note = s.note.namesOnly(s.note.Origin)
+	}
+	return err
 }
 
 func needsRecopy(lost string) error {
@@ -233,14 +258,8 @@ func (s *session) beginAfresh(ctx context.Context, origin upstream.Origin, lost 
 	if err != nil {
 		return err
 	}
-	tables := map[string]*tableNote{}
-	for name, n := range s.note.Tables { // the cluster's columns are still those
-		if origin.System != s.note.Origin.System || origin.Database != s.note.Origin.Database {
-			n.Shape.OID = 0
-		}
-		tables[name] = &tableNote{Shape: n.Shape, History: changes.History{Dropped: n.Dropped}, Stale: "has a new slot"}
-	}
-	s.note = &note{Format: noteFormat, Origin: origin, Publication: s.Publication, Slot: upstream.NewSlotName(s.Name), Tables: tables}
+	s.note = s.note.namesOnly(origin)
+	s.note.Publication, s.note.Slot = s.Publication, upstream.NewSlotName(s.Name)
 	return nil
 }
 
@@ -279,7 +298,11 @@ func (s *session) save(ctx context.Context) error {
 }
 
 // leap tells the cluster that the tables are about to get rows that PostgreSQL has by now. It returns the context in which to write them.
-func (s *session) leap(ctx context.Context, reach changes.LSN, now time.Time) (context.Context, error) {
+func (s *session) leap(ctx context.Context) (context.Context, error) {
+	reach, now, err := s.mark(ctx)
+	if err != nil {
+		return nil, err
+	}
 	source := s.follower.Source()
 	s.note.Reach, s.note.Time = max(s.note.Reach, reach), latest(s.note.Time, now, source.Time)
 	if !source.Due.IsZero() && source.LSN != 0 && source.Due.Before(s.note.Time) {
@@ -290,6 +313,35 @@ func (s *session) leap(ctx context.Context, reach changes.LSN, now time.Time) (c
 		return nil, err
 	}
 	return writing, s.save(ctx)
+}
+
+// giveUpPosition leaves the source without a position and without a pin, and returns the context in which to write. The note keeps where the stream goes on.
+func (s *session) giveUpPosition(ctx context.Context) (context.Context, error) {
+	source := s.follower.Source()
+	s.note.Start, s.note.Reach = max(s.note.Start, changes.LSN(source.LSN)), max(s.note.Reach, changes.LSN(source.Reach))
+	if err := s.save(ctx); err != nil {
+		return nil, err
+	}
+	return s.follower.Restart(ctx)
+}
+
+// followClock takes the source's time back if the server's clock has gone back. Otherwise its rows would pass for fresh until the clock had caught up.
+func (s *session) followClock(ctx context.Context) error {
+	probe, err := s.conn.Probe(ctx, nil)
+	if err != nil || !s.clockWentBack(probe) {
+		return err
+	}
+	s.Notify("PostgreSQL's clock is behind the source's time, which goes back to it")
+	if s.note.Reach, s.note.Time, err = s.mark(ctx); err != nil {
+		return err
+	}
+	_, err = s.giveUpPosition(ctx)
+	return err
+}
+
+// clockWentBack overlooks the small steps by which clocks are set right.
+func (s *session) clockWentBack(probe upstream.Probe) bool {
+	return latest(s.follower.Source().Time, s.note.Time).Sub(probe.Until) > time.Second
 }
 
 // copyAgain ends the session, so that the next copies a table of which the stream does not tell enough.

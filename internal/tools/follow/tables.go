@@ -3,14 +3,15 @@ package follow
 // This file gives the cluster the publication's tables and columns, before the stream is applied to them.
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/quarrytide/tidemark/client"
-	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/tools/follow/changes"
 	"github.com/quarrytide/tidemark/internal/tools/follow/upstream"
 )
@@ -42,10 +43,7 @@ func (s *session) prepareTables(ctx context.Context) error {
 		return errReshaped // only a new description shows that the copies are good
 	}
 	for _, t := range s.publication.Tables {
-		if err = s.alterInPlace(ctx, t, existing[t.Definition.Name]); err != nil {
-			return err
-		}
-		if err = s.readAttached(ctx, t); err != nil {
+		if err = s.addColumns(ctx, t, existing[t.Definition.Name]); err != nil {
 			return err
 		}
 	}
@@ -59,6 +57,9 @@ func (s *session) noteShapes(ctx context.Context) (err error) {
 		n := s.note.Tables[t.Definition.Name]
 		if at == 0 && !n.Shape.Equal(t.Shape) {
 			at, _, err = s.mark(ctx)
+		}
+		if err == nil && !n.needsCopy() {
+			err = s.conn.FindBlank(ctx, t, n.Shape)
 		}
 		if err != nil {
 			return err
@@ -78,11 +79,7 @@ func (s *session) clusterTables(ctx context.Context) (map[string]client.Table, e
 }
 
 // tablesToDrop returns those of the source's tables that cannot go on, or fails unless the options allow deleting them.
-func (s *session) tablesToDrop(ctx context.Context, owned []string) (drop []string, _ error) {
-	existing, err := s.clusterTables(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (s *session) tablesToDrop(existing map[string]client.Table, owned []string) (drop []string, _ error) {
 	var faults []string
 	for _, name := range owned {
 		there, exists := existing[name]
@@ -120,7 +117,12 @@ func hasColumn(t client.Table, c client.Column) bool {
 
 // ownTables makes the source's tables just the publication's.
 func (s *session) ownTables(ctx context.Context) error {
-	drop, err := s.tablesToDrop(ctx, s.follower.Source().Tables)
+	existing, err := s.clusterTables(ctx)
+	if err != nil {
+		return err
+	}
+	drop, err := s.tablesToDrop(existing, s.follower.Source().Tables)
+	drop = slices.DeleteFunc(drop, func(name string) bool { return existing[name].Name == "" })
 	if err == nil && len(drop) > 0 {
 		err = s.dropTables(ctx, drop)
 	}
@@ -138,30 +140,31 @@ func (s *session) ownTables(ctx context.Context) error {
 	return errReshaped // an adoption erases the note
 }
 
-// dropTables never leaves a table that is not whole as an ordinary one.
-func (s *session) dropTables(ctx context.Context, names []string) (err error) {
-	source, deleting := s.follower.Source(), ctx
-	if source.Split {
-		// Only a restart ends the pin that holds them. The note keeps the position.
-		s.note.Start, s.note.Reach = max(s.note.Start, changes.LSN(source.LSN)), max(s.note.Reach, changes.LSN(source.Reach))
-		if err = s.save(ctx); err == nil {
-			deleting, err = s.follower.Restart(ctx)
-		}
-	} else {
-		kept := slices.DeleteFunc(s.withPublished(source.Tables), func(name string) bool { return slices.Contains(names, name) })
-		err = explainClaim(s.follower.SetTables(ctx, kept, s.Adopt))
+// dropTables deletes tables while they are still the source's, so that none is ever an ordinary one with stale rows.
+// That needs a split without a pin, which only a restart gives. A source that was whole gets its position back, even if a table cannot be deleted.
+func (s *session) dropTables(ctx context.Context, names []string) error {
+	before := s.follower.Source()
+	deleting, err := s.giveUpPosition(ctx)
+	if err != nil {
+		return err
 	}
 	for _, name := range names {
-		if err != nil {
-			break
-		}
-		switch err = s.client.DeleteTable(deleting, name); client.CodeOf(err) {
-		case "", client.TableNotFound:
-			err = nil
-			s.Notify(fmt.Sprintf("deleted table %q from the cluster", name))
-		case client.InUse:
-			err = upstream.Unfit("table %q is no longer followed, but cannot be deleted (%s): end that use, delete the table, and follow again", name, err.Error())
-		}
+		err = cmp.Or(err, s.dropTable(deleting, name))
+	}
+	if before.Split {
+		return err
+	}
+	return errors.Join(err, s.follower.Commit(ctx, client.LogPosition{LSN: before.LSN, Time: before.Time}))
+}
+
+func (s *session) dropTable(deleting context.Context, name string) error {
+	err := s.client.DeleteTable(deleting, name)
+	switch client.CodeOf(err) {
+	case "", client.TableNotFound:
+		s.Notify(fmt.Sprintf("deleted table %q from the cluster", name))
+		return nil
+	case client.InUse:
+		return upstream.Unfit("table %q cannot be deleted (%s): end that use, and follow again", name, err.Error())
 	}
 	return err
 }
@@ -184,23 +187,13 @@ func columnChange(there, wanted client.Table, others ...string) (change client.T
 	return change, len(change.Drop)+len(change.Add) > 0
 }
 
-// alterInPlace adds columns that are null and drops others. It is not known where in the stream that happened, so the source is next whole at the present.
-// But a scheduled snapshot that is overdue would be lost by that, and is taken with the new columns.
-func (s *session) alterInPlace(ctx context.Context, t *upstream.Table, there client.Table) error {
+// addColumns gives the cluster a table's new columns. It is not known where in the stream they came, so the source is next whole at the present.
+func (s *session) addColumns(ctx context.Context, t *upstream.Table, there client.Table) error {
 	change, needed := columnChange(there, t.Definition)
 	if !needed {
 		return nil
 	}
-	at, now, err := s.mark(ctx)
-	if err != nil {
-		return err
-	}
-	var writing context.Context
-	if source := s.follower.Source(); !source.Due.IsZero() && source.Due.Before(now) {
-		writing, err = s.follower.Split(ctx, client.LogPosition{LSN: source.LSN, Time: source.Time})
-	} else {
-		writing, err = s.leap(ctx, at, now)
-	}
+	writing, err := s.leap(ctx)
 	if err != nil {
 		return err
 	}
@@ -220,52 +213,4 @@ func (s *session) alter(writing context.Context, table string, change client.Tab
 		s.Notify(fmt.Sprintf("added column %q to table %q", c.Name, table))
 	}
 	return nil
-}
-
-// readAttached puts the rows that new partitions have brought with them.
-func (s *session) readAttached(ctx context.Context, t *upstream.Table) error {
-	n := s.note.Tables[t.Definition.Name]
-	for _, partition := range n.Attached {
-		blank, err := s.conn.IsBlank(ctx, partition)
-		if err == nil && !blank {
-			s.Notify(fmt.Sprintf("table %q has got a partition that may have rows, which are being copied", t.Definition.Name))
-			arrival := n.Arrivals[partition]
-			arrival.Filled = true
-			n.Arrivals[partition] = arrival
-			err = s.readPartition(ctx, t, partition)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	n.Attached = nil
-	return s.save(ctx)
-}
-
-func (s *session) readPartition(ctx context.Context, t *upstream.Table, partition uint32) error {
-	snapshot, writing, err := s.leapToSnapshot(ctx)
-	if err != nil {
-		return err
-	}
-	defer snapshot.Close()
-	reader, err := snapshot.Connect(ctx)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	table, bytes := t.Compile(changes.History{}), 0
-	var writes []changes.Write
-	err = reader.ReadPartition(ctx, t, partition, func(row schema.Row) error {
-		writes, bytes = append(writes, changes.Write{Table: table, Kind: changes.Put, Row: slices.Clone(row)}), bytes+len(row)
-		if len(writes) < parallel.rows && bytes < parallel.bytes {
-			return nil
-		}
-		err := s.writeInParallel(writing, writes, true)
-		writes, bytes = writes[:0], 0
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return s.writeInParallel(writing, writes, true)
 }

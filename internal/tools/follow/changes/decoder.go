@@ -31,16 +31,17 @@ type Change struct {
 	Table *Table
 	// Old is the row's key before, and Key its key afterwards. Each is empty if there is no such row.
 	Old, Key string
-	// Row is nil if it is deleted, or has a value that the cluster cannot hold or that is not to be believed.
+	// Row is nil if it is deleted, or has a value that the cluster cannot hold.
 	Row schema.Row
 	// Kept has the columns whose values were not sent. They are null in Row.
 	Kept []int
 }
 
-// Piece is a transaction or a part of one. One without a Time only says that the stream has come to End.
+// Piece is a transaction or a part of one. One without an XID only says that the stream has come to End.
 type Piece struct {
-	XID  uint32
-	Time time.Time // of the commit
+	XID uint32
+	// Time is that of the commit. It is zero if that was replicated from another server, since the stream then has only that server's time.
+	Time time.Time
 	// Reach is the first position that has the transaction.
 	Reach LSN
 	// End is the position after the transaction, or zero if another piece of it follows.
@@ -56,6 +57,9 @@ type Piece struct {
 	Gap *Gap
 }
 
+// IsUndated reports whether it is of a transaction whose time is not known.
+func (p Piece) IsUndated() bool { return p.XID != 0 && p.Time.IsZero() }
+
 // Gap says that the stream does not tell what has become of a table's rows.
 type Gap struct {
 	Table string
@@ -67,10 +71,8 @@ func (g *Gap) Error() string { return fmt.Sprintf("table %q %s", g.Table, g.Caus
 // relation is a table as the stream describes it.
 type relation struct {
 	message *pglogrepl.RelationMessage
-	// These are set once a change needs them.
+	// converter is set once a change needs it, and the message has been checked.
 	converter *Converter
-	places    []int // of the message's columns in the table, or -1
-	lacksTill LSN   // the position up to which its columns are enough
 }
 
 // Decoder reads the messages of pgoutput's first protocol, in which each transaction comes whole and after its commit.
@@ -81,15 +83,13 @@ type Decoder struct {
 	piece     Piece
 	open      bool
 	described uint32 // by the last message. Before a partition's first change, that is the partition, although the change names its root.
-	// unsure has the position up to which a table's rows are not believed. Only a partition's first change names it, so that holds for the whole table.
-	unsure   map[*Table]LSN
-	old, new [][]byte
-	slab     []byte
+	old, new  [][]byte
+	slab      []byte
 }
 
 // NewDecoder returns a decoder for a new connection.
 func NewDecoder(tables []*Table) *Decoder {
-	d := &Decoder{tables: map[uint32]*Table{}, relations: map[uint32]*relation{}, unsure: map[*Table]LSN{}}
+	d := &Decoder{tables: map[uint32]*Table{}, relations: map[uint32]*relation{}}
 	for _, t := range tables {
 		d.tables[t.OID] = t
 	}
@@ -126,6 +126,8 @@ func (d *Decoder) take(data []byte) error {
 	switch m := message.(type) {
 	case *pglogrepl.BeginMessage:
 		d.piece, d.open = Piece{XID: m.Xid, Time: m.CommitTime, Reach: m.FinalLSN + 1}, true
+	case *pglogrepl.OriginMessage:
+		d.piece.Time = time.Time{}
 	case *pglogrepl.CommitMessage:
 		d.piece.End, d.open, d.described = m.TransactionEndLSN, false, 0
 	case *pglogrepl.RelationMessage:
@@ -133,9 +135,7 @@ func (d *Decoder) take(data []byte) error {
 	case *pglogrepl.TruncateMessage:
 		d.described = 0
 		for _, oid := range m.RelationIDs {
-			if t := d.table(oid); t != nil && d.piece.Reach <= t.mayReturnUntil() {
-				return &Gap{t.Name, "has been truncated, and has got a partition with rows"}
-			} else if t != nil {
+			if t := d.table(oid); t != nil {
 				d.piece.Truncated = append(d.piece.Truncated, t)
 			}
 		}
@@ -175,8 +175,6 @@ func (d *Decoder) change(m rowMessage) (err error) {
 	}
 	if err != nil {
 		return err
-	} else if d.piece.Reach > r.lacksTill {
-		return &Gap{t.Name, "has lacked a column for a while"}
 	}
 	c := Change{Table: t}
 	hasOld := m.takeTag(pglogrepl.UpdateMessageTupleTypeKey) || m.takeTag(pglogrepl.UpdateMessageTupleTypeOld)
@@ -201,9 +199,6 @@ func (d *Decoder) change(m rowMessage) (err error) {
 		c.Old = c.Key
 	}
 	d.add(c)
-	if c.Old != "" && c.Old != c.Key && d.piece.Reach <= t.mayReturnUntil() {
-		d.add(Change{Table: t, Key: c.Old})
-	}
 	return nil
 }
 
@@ -224,7 +219,9 @@ func (d *Decoder) checkPartition(t *Table, partition uint32) error {
 	if !slices.Contains(t.Partitions, partition) {
 		return &Gap{t.Name, "has had another partition for a while"}
 	}
-	d.unsure[t] = max(d.unsure[t], t.Arrivals[partition].doubtAfter(&d.piece))
+	if slices.ContainsFunc(t.Newcomers, func(a Arrival) bool { return a.Partition == partition && a.mayBeMadeBy(&d.piece) }) {
+		return &Gap{t.Name, "has got a partition that may have been written and truncated by the transaction which made it"}
+	}
 	return checkIdentity(t, d.relations[partition].message)
 }
 
@@ -236,21 +233,6 @@ func checkIdentity(t *Table, m *pglogrepl.RelationMessage) error {
 		}
 	}
 	return nil
-}
-
-// newLabel returns the place of a column whose value in the new tuple is not to be believed, or -1. It prefers one of the key.
-func (d *Decoder) newLabel(t *Table) int {
-	found := -1
-	for _, old := range t.Labels {
-		if d.piece.Reach > old.Until {
-			continue
-		}
-		place, known := t.Schema.Column(old.Column)
-		if known && d.new[place] != nil && !slices.Contains(old.Texts, string(d.new[place])) && (found < 0 || !t.Columns[place].Nullable) {
-			found = place
-		}
-	}
-	return found
 }
 
 func unfitKey(t *Table, err error) error {
@@ -268,12 +250,8 @@ func (d *Decoder) convert(c *Change, r *relation, m *rowMessage, hasOld bool) (e
 	if cap(d.slab) < slabBytes/64 {
 		d.slab = make([]byte, 0, slabBytes)
 	}
-	doubted := d.newLabel(c.Table)
-	if doubted >= 0 && !c.Table.Columns[doubted].Nullable {
-		return &Gap{c.Table.Name, "has got a new label of an enum in its key"}
-	}
 	row, unfit := r.converter.AppendRow(d.slab, d.new)
-	if unfit == nil && doubted < 0 && d.piece.Reach > d.unsure[c.Table] {
+	if unfit == nil {
 		c.Row, c.Key, d.slab = slices.Clip(row), c.Table.KeyOf(row), row[len(row):]
 		return nil
 	}
@@ -284,27 +262,15 @@ func (d *Decoder) convert(c *Change, r *relation, m *rowMessage, hasOld bool) (e
 	return nil
 }
 
-// match finds the table's columns among the message's. They must come in order, which they do not if two have exchanged names.
+// match requires the message to have the table's first columns, each with its name and type. The others were added later, and are null.
 func (r *relation) match(t *Table) error {
-	r.places, r.lacksTill = make([]int, len(r.message.Columns)), ^LSN(0)
-	last := -1
 	for i, c := range r.message.Columns {
-		place, known := t.Schema.Column(c.Name)
-		switch {
-		case !known && slices.Contains(t.Dropped, c.Name):
-			place = -1
-		case !known || place < last:
+		if i >= len(t.Columns) || c.Name != t.Columns[i].Name || (Type{c.DataType, c.TypeModifier}) != t.Types[i] {
 			return &Gap{t.Name, fmt.Sprintf("has had another column %q for a while", c.Name)}
 		}
-		r.places[i], last = place, max(last, place)
 	}
 	if err := checkIdentity(t, r.message); err != nil {
 		return err
-	}
-	for place, c := range t.Columns {
-		if !slices.Contains(r.places, place) {
-			r.lacksTill = min(r.lacksTill, t.Added[c.Name])
-		}
 	}
 	r.converter = t.NewConverter()
 	return nil
@@ -314,18 +280,17 @@ func (r *relation) match(t *Table) error {
 // Such a value is never null, so a null in the old tuple only means that it was not sent there either.
 func (r *relation) spread(room [][]byte, m *rowMessage, old [][]byte) (values [][]byte, kept []int, _ error) {
 	count := m.takeWidth()
-	if count != len(r.places) {
+	if count != len(r.message.Columns) {
 		return nil, nil, errMalformed
 	}
 	width := len(r.converter.table.Columns)
 	values = slices.Grow(room[:0], width)[:width]
 	clear(values)
-	for _, place := range r.places {
+	for place := range count {
 		value, unchanged, err := m.takeValue()
 		switch {
 		case err != nil:
 			return nil, nil, err
-		case place < 0:
 		case !unchanged:
 			values[place] = value
 		case old != nil && old[place] != nil:

@@ -11,7 +11,8 @@ import (
 var be = binary.BigEndian
 
 func begin(commitAt uint64) []byte {
-	return append(be.AppendUint64([]byte{'B'}, commitAt), make([]byte, 12)...)
+	const xid = 7
+	return be.AppendUint32(append(be.AppendUint64([]byte{'B'}, commitAt), make([]byte, 8)...), xid)
 }
 
 func commit(end uint64) []byte {
@@ -71,9 +72,9 @@ func TestUnchangedValuesComeFromTheOldTupleOrAreKept(t *testing.T) {
 	must.Equal(t, "a patch", string(patch.AppendSet(nil)), `{"n":5}`)
 }
 
-func TestOnlyKnownChangesOfColumnsAreFollowed(t *testing.T) {
+func TestOnlyRowsWithTheTablesFirstColumnsAreFollowed(t *testing.T) {
 	table := *docs
-	table.History = History{Copied: 10, Added: map[string]LSN{"body": 20}, Dropped: []string{"old"}}
+	table.History = History{Copied: 10}
 	for name, c := range map[string]struct {
 		at      uint64
 		columns []string
@@ -81,14 +82,24 @@ func TestOnlyKnownChangesOfColumnsAreFollowed(t *testing.T) {
 		gap     bool
 	}{
 		"in the copy":           {9, []string{"id", "x", "y"}, 0, false},
-		"before an addition":    {19, []string{"id", "old", "n"}, 1, false},
-		"after that":            {20, []string{"id", "old", "n"}, 0, true},
+		"before an addition":    {10, []string{"id", "n"}, 1, false},
 		"an unknown column":     {10, []string{"id", "n", "x"}, 0, true},
+		"a further column":      {10, []string{"id", "n", "body", "x"}, 0, true},
+		"a missing column":      {10, []string{"id", "body"}, 0, true},
 		"names that have moved": {10, []string{"id", "body", "n"}, 0, true},
 	} {
-		first := decodeAll(&table, begin(c.at), describe(c.columns...), write('I', "N 1 2 3"), commit(30))[0]
+		first := decodeAll(&table, begin(c.at), describe(c.columns...), write('I', "N"+strings.Repeat(" 1", len(c.columns))), commit(30))[0]
 		must.Equal(t, name, []any{first.Rows, first.Gap != nil}, []any{c.rows, c.gap})
 	}
+	table.Types = []Type{{}, {OID: 26}, {}}
+	first := decodeAll(&table, begin(10), describe("id", "n", "body"), write('I', "N 1 2 3"), commit(30))[0]
+	must.Equal(t, "whether another type is a gap", first.Gap != nil, true)
+}
+
+func TestAReplicatedTransactionHasNoTime(t *testing.T) {
+	origin := append(be.AppendUint64([]byte{'O'}, 1), "branch\x00"...)
+	pieces := decodeAll(docs, begin(10), origin, commit(20), begin(30), commit(40))
+	must.Equal(t, "which are undated", []bool{pieces[0].IsUndated(), pieces[1].IsUndated()}, []bool{true, false})
 }
 
 func TestALongTransactionComesInPieces(t *testing.T) {

@@ -6,6 +6,8 @@
 package changes
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pglogrepl"
@@ -21,52 +23,25 @@ type LSN = pglogrepl.LSN
 type History struct {
 	// Copied is the position of the table's copy, or of the earliest part of that. Earlier transactions are skipped.
 	Copied LSN `json:",omitempty"`
-	// Added has the columns that transactions before some position may lack, and Dropped those that they may have besides.
-	Added   map[string]LSN `json:",omitempty"`
-	Dropped []string       `json:",omitempty"`
-	// Labels and Arrivals are of what came between two looks at the catalog, and so may have changed again unseen.
-	Labels   []OldLabels        `json:",omitempty"`
-	Arrivals map[uint32]Arrival `json:",omitempty"`
+	// Newcomers has the partitions that came after that, until the stream has passed them.
+	Newcomers []Arrival `json:",omitempty"`
 }
 
-// OldLabels are the only values of an enum's column that are to be believed up to a position. A newer label may have been renamed since it was written.
-type OldLabels struct {
-	Column string
-	Texts  []string
-	Until  LSN
-}
-
-// Arrival describes a partition that was first seen at some position.
+// Arrival describes a partition that came without rows, and was first seen at some position.
+// The transaction that made it can have emptied it again, which leaves no trace in the stream or the catalog.
 type Arrival struct {
+	Partition uint32
+	Maker     uint32 // a transaction, or a subtransaction, whose id is above its parent's
 	Seen      LSN
-	Rewritten bool `json:",omitempty"`
-	// Moved says that it or a parent was attached by another transaction than made it, and so may have been attached before.
-	Moved     bool     `json:",omitempty"`
-	Attachers []uint32 `json:",omitempty"` // the transactions that last attached it and its parents
-	// Filled says that it has had rows, which have been read from PostgreSQL.
-	Filled bool `json:",omitempty"`
 }
 
-// doubtAfter returns the position up to which the stream's rows are not to be believed once a transaction has written to the partition,
-// since that may have been truncated or detached afterwards, unseen. A subtransaction's id is above its parent's.
-func (a Arrival) doubtAfter(p *Piece) LSN {
-	switch {
-	case a.Rewritten, a.Moved, slices.ContainsFunc(a.Attachers, func(xid uint32) bool { return int32(p.XID-xid) < 0 }):
-		return a.Seen
-	case slices.Contains(a.Attachers, p.XID):
-		return p.Reach
-	}
-	return 0
-}
+// mayBeMadeBy reports whether a piece may be of the transaction that made the partition.
+func (a Arrival) mayBeMadeBy(p *Piece) bool { return p.Reach <= a.Seen && int32(p.XID-a.Maker) <= 0 }
 
-// mayReturnUntil returns the position up to which a key that the stream removes may have come back with a partition, of which it says nothing.
-func (h *History) mayReturnUntil() (until LSN) {
-	for _, a := range h.Arrivals {
-		if a.Filled {
-			until = max(until, a.Seen)
-		}
-	}
-	return until
+// Type is a column's type in PostgreSQL.
+type Type struct {
+	OID      uint32
+	Modifier int32
 }
 
 // Table is one of the publication's tables.
@@ -75,6 +50,8 @@ type Table struct {
 	OID     uint32
 	Schema  *schema.Table
 	Columns []schema.Column
+	// Types has those of the columns.
+	Types []Type
 	// Partitions has the OIDs of those that hold its rows.
 	Partitions []uint32
 	History
@@ -86,7 +63,8 @@ func NewTable(oid uint32, definition schema.Definition, history History) (*Table
 	if err != nil {
 		return nil, err
 	}
-	return &Table{Name: definition.Name, OID: oid, Schema: compiled, Columns: compiled.Definition().Columns, History: history}, nil
+	columns := compiled.Definition().Columns
+	return &Table{Name: definition.Name, OID: oid, Schema: compiled, Columns: columns, Types: make([]Type, len(columns)), History: history}, nil
 }
 
 // KeyJSON returns an encoded key as a JSON object.
@@ -149,6 +127,9 @@ func (c *Converter) appendRow(dst []byte, values [][]byte, keyOnly bool) (schema
 		column := &c.table.Columns[i]
 		if printed == nil || keyOnly && column.Nullable {
 			continue
+		}
+		if column.Type == schema.JSON && string(bytes.TrimSpace(printed)) == "null" {
+			return nil, fmt.Errorf("column %q: JSON's null cannot be told from SQL's here", column.Name)
 		}
 		text, err := pgcopy.Text(&c.scratch, column, printed)
 		if err == nil {

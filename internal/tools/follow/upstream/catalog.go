@@ -32,7 +32,8 @@ func (p *Publication) Table(name string) *Table {
 // ReadsAs reports whether two descriptions have the same tables, columns, labels and partitions, so that a decoder of one serves for the other.
 func (p *Publication) ReadsAs(other *Publication) bool {
 	return slices.EqualFunc(p.Tables, other.Tables, func(a, b *Table) bool {
-		return a.relation == b.relation && a.filter == b.filter && maps.Equal(a.holders, b.holders) && reflect.DeepEqual(a.Definition, b.Definition) &&
+		return a.OID == b.OID && a.relation == b.relation && a.filter == b.filter && slices.Equal(a.types, b.types) && slices.Equal(slices.Sorted(maps.Keys(a.holders)), slices.Sorted(maps.Keys(b.holders))) &&
+			reflect.DeepEqual(a.Definition, b.Definition) &&
 			slices.EqualFunc(a.Shape.Columns, b.Shape.Columns, func(x, y ColumnShape) bool { return x.Number == y.Number && maps.Equal(x.Labels, y.Labels) })
 	})
 }
@@ -81,32 +82,34 @@ type holderRow struct {
 	Identity      string
 	IdentityKey   []string
 	IdentityGuard uint32
-	Rewritten     bool     // since it was made
-	Moved         bool     // it or a parent was attached by another transaction than made it
-	Attachers     []uint32 // the transactions that attached it and its parents
+	Maker         uint32   // the transaction that made it
+	Born          bool     // it has its first file, and it and its parents were made as partitions and never detached
 	Defaulted     []string // columns that were added with a default, which older rows have without having been written
 }
 
 type typeRow struct {
 	OID, Base, Element uint32
-	Name, Kind         string
+	Name               string
+	Steady             bool // its text depends only on the value, the settings that are fixed, and its elements' text or its labels
 	Modifier           int32
 	Labels             map[uint32]Label
 }
 
+// ATTACH and DETACH write the row of each of a table's own columns, and nothing writes that of "ctid". So a table was made as a partition,
+// and has been one ever since, if an inherited column's row is still from the very command that wrote the other.
 const tablesQuery = `WITH keys AS NOT MATERIALIZED (
 	SELECT indrelid, indisprimary, indisreplident, indimmediate, ARRAY(SELECT attname FROM unnest(indkey::int2[]) WITH ORDINALITY k(attnum, place)
 		JOIN pg_attribute a USING (attnum) WHERE attrelid = indrelid AND place <= indnkeyatts ORDER BY place) AS names,
 		coalesce((SELECT min(oid) FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid)::int8 AS guard
 	FROM pg_index WHERE indisvalid)
 SELECT json_build_object('OID', c.oid::int8, 'Schema', n.nspname, 'Name', c.relname, 'Partitioned', c.relkind = 'p', 'Published', t.attnames, 'Filter', t.rowfilter,
-	'Listed', EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (line) AND prattrs IS NOT NULL),
+	'Listed', listed,
 	'Entries', concat_ws(' ', p.oid, p.xmin, ARRAY(SELECT oid FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (line) ORDER BY 1),
 		ARRAY(SELECT s.oid || ':' || d.xmin FROM pg_publication_namespace s JOIN pg_depend d ON d.refclassid = 'pg_namespace'::regclass AND d.refobjid = s.pnnspid
 			WHERE s.pnpubid = p.oid AND d.classid = 'pg_class'::regclass AND d.objid = ANY (line) ORDER BY 1),
 		ARRAY(SELECT xmin::text FROM pg_inherits WHERE inhrelid = ANY (line) AND c.relispartition ORDER BY inhrelid)),
 	'Named', EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid), 'Toast', c.reltoastrelid::int8,
-	'SeesPartitions', has_column_privilege(c.oid, 'tableoid', 'SELECT'), 'LastColumn', c.relnatts, 'Secured', row_security_active(c.oid), 'SendsGenerated', current_setting('server_version_num')::int >= 180000,
+	'SeesPartitions', has_column_privilege(c.oid, 'tableoid', 'SELECT'), 'LastColumn', CASE WHEN listed THEN 0 ELSE c.relnatts END, 'Secured', row_security_active(c.oid), 'SendsGenerated', current_setting('server_version_num')::int >= 180000,
 	'Columns', (SELECT json_agg(json_build_object('Name', attname, 'Number', attnum, 'Writer', xmin::text::int8, 'Type', atttypid::int8, 'Modifier', atttypmod, 'Generated', attgenerated <> '',
 			'Readable', has_column_privilege(c.oid, attnum, 'SELECT') AND has_schema_privilege(n.oid, 'USAGE'),
 			'Plain', EXISTS (SELECT FROM pg_collation l, pg_database d WHERE l.oid = attcollation AND d.datname = current_database()
@@ -119,19 +122,25 @@ SELECT json_build_object('OID', c.oid::int8, 'Schema', n.nspname, 'Name', c.reln
 			'Logged', h.relpersistence = 'p' AND h.relkind <> 'f', 'Identity', h.relreplident,
 			'Storage', concat_ws(' ', h.reltablespace, h.relfilenode, ARRAY(SELECT xmin::text FROM pg_inherits WHERE inhrelid IN (SELECT pg_partition_ancestors(h.oid)) ORDER BY inhrelid)),
 			'IdentityKey', (SELECT names FROM keys WHERE indrelid = h.oid AND (h.relreplident = 'd' AND indisprimary OR h.relreplident = 'i' AND indisreplident)),
-			'IdentityGuard', (SELECT guard FROM keys WHERE indrelid = h.oid AND indisreplident), 'Rewritten', h.relfilenode <> h.oid,
-			'Attachers', ARRAY(SELECT xmin::text::int8 FROM pg_inherits WHERE inhrelid IN (SELECT pg_partition_ancestors(h.oid))),
-			'Moved', EXISTS (SELECT FROM pg_inherits i JOIN pg_attribute made ON attrelid = inhrelid AND attname = 'ctid'
-				WHERE inhrelid IN (SELECT pg_partition_ancestors(h.oid)) AND NOT i.xmin = made.xmin),
+			'IdentityGuard', (SELECT guard FROM keys WHERE indrelid = h.oid AND indisreplident),
+			'Maker', (SELECT xmin::text::int8 FROM pg_attribute WHERE attrelid = h.oid AND attname = 'ctid'),
+			'Born', h.relfilenode = h.oid AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid IN (SELECT pg_partition_ancestors(h.oid)) AND NOT EXISTS (
+				SELECT FROM pg_attribute own JOIN pg_attribute made USING (attrelid) WHERE attrelid = inhrelid AND made.attname = 'ctid'
+					AND own.attnum > 0 AND own.attinhcount > 0 AND own.xmin = made.xmin AND own.cmin = made.cmin AND own.xmax = '0' AND made.xmax = '0')),
 			'Defaulted', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = h.oid AND atthasmissing)) ORDER BY h.oid <> c.oid, h.oid)
 		FROM pg_class h WHERE h.oid = ANY (c.oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid) WHERE isleaf))))
 FROM pg_publication p JOIN pg_publication_tables t USING (pubname) JOIN pg_namespace n ON n.nspname = t.schemaname
 	JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename,
-	LATERAL (SELECT c.oid || ARRAY(SELECT pg_partition_ancestors(c.oid)::oid) AS line) l
+	LATERAL (SELECT c.oid || ARRAY(SELECT pg_partition_ancestors(c.oid)::oid) AS line) l,
+	LATERAL (SELECT EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (line) AND prattrs IS NOT NULL) AS listed) list
 WHERE pubname = $1 ORDER BY c.relname COLLATE "C", n.nspname`
 
-const typesQuery = `SELECT json_build_object('OID', oid::int8, 'Name', typname, 'Kind', typtype, 'Base', typbasetype::int8, 'Modifier', typtypmod,
-	'Element', CASE WHEN typcategory = 'A' THEN typelem::int8 WHEN typtype IN ('r', 'm') THEN (SELECT rngsubtype::int8 FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) END,
+// A type's function says whether it prints a value always alike. Those of money, aclitem, composite and reg types say that they do not.
+const typesQuery = `SELECT json_build_object('OID', oid::int8, 'Name', typname,
+	'Steady', typtype = 'd' OR (SELECT provolatile = 'i' OR oid < 16384 AND proname IN ('date_out', 'timestamp_out', 'timestamptz_out', 'interval_out',
+		'array_out', 'range_out', 'multirange_out', 'enum_out') FROM pg_proc WHERE oid = typoutput),
+	'Base', typbasetype::int8, 'Modifier', typtypmod,
+	'Element', CASE WHEN typcategory = 'A' OR typoutput = 'array_out'::regproc THEN typelem::int8 WHEN typtype IN ('r', 'm') THEN (SELECT rngsubtype::int8 FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) END,
 	'Labels', (SELECT json_object_agg(e.oid, json_build_object('Text', enumlabel, 'Writer', e.xmin::text::int8)) FROM pg_enum e WHERE enumtypid = t.oid)) FROM pg_type t`
 
 // Describe reads a publication's tables as they are between two changes of the catalog. Its error names every table that cannot be followed.

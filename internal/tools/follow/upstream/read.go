@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/tidwall/gjson"
 
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -85,6 +86,9 @@ func (q *query) sql() string {
 func (c *Conn) read(ctx context.Context, q *query, each EachRow) (err error) {
 	converter := q.table.Compile(changes.History{}).NewConverter()
 	result := c.conn.PgConn().ExecParams(ctx, q.sql(), q.parameters, nil, nil, nil)
+	if fields := result.FieldDescriptions(); len(fields) > 0 && !slices.EqualFunc(fields, q.table.Shape.Columns, q.table.isColumn) {
+		err = fmt.Errorf("table %s or one of its columns has been replaced since it was described", q.table.relation)
+	}
 	for row := schema.Row(nil); err == nil && result.NextRow(); {
 		if row, err = converter.AppendRow(row[:0], result.Values()); err != nil {
 			err = q.table.unfitRow(result.Values(), err)
@@ -99,6 +103,11 @@ func (c *Conn) read(ctx context.Context, q *query, each EachRow) (err error) {
 	}
 	_, err = result.Close()
 	return err
+}
+
+// isColumn reports whether a name in a query has stood for the column that was described.
+func (t *Table) isColumn(field pgconn.FieldDescription, c ColumnShape) bool {
+	return field.TableOID == t.OID && int(field.TableAttributeNumber) == c.Number
 }
 
 func (t *Table) unfitRow(values [][]byte, cause error) error {
@@ -125,27 +134,26 @@ func (c *Conn) ReadSpan(ctx context.Context, t *Table, s Span, ordered bool, eac
 	return c.read(ctx, q, each)
 }
 
-// IsBlank reports whether a partition has never had a row. A file gets shorter only if it is replaced, or by a vacuum, which counts its rows.
-func (c *Conn) IsBlank(ctx context.Context, partition uint32) (blank bool, _ error) {
-	const query = `SELECT EXISTS (SELECT FROM pg_class WHERE oid = $1::oid AND relfilenode = oid AND reltuples < 0 AND pg_relation_size(oid) = 0)`
-	err := c.conn.QueryRow(ctx, query, partition).Scan(&blank)
-	return blank, err
-}
-
-// ReadPartition reads the rows of one partition, in any order.
-func (c *Conn) ReadPartition(ctx context.Context, t *Table, partition uint32, each EachRow) error {
-	q := t.query()
-	q.from = t.holders[partition]
-	var allowed bool
-	const query = `SELECT has_table_privilege($1::oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE') AND NOT relrowsecurity,
-		coalesce(pg_get_partition_constraintdef($1::oid), 'true') FROM pg_class WHERE oid = $1::oid`
-	var bounds string
-	if err := c.conn.QueryRow(ctx, query, partition).Scan(&allowed, &bounds); err != nil {
-		return err
-	} else if !allowed { // a grant on the root is enough to read it through that
-		q.from, q.conditions = t.relation, append(q.conditions, "("+bounds+")")
+// FindBlank adds to [Table.CameEmpty] those of the partitions that an earlier shape lacks which have never had a row.
+// A file gets shorter only if it is replaced, or by a vacuum, which counts its rows.
+func (c *Conn) FindBlank(ctx context.Context, t *Table, was Shape) error {
+	unknown := slices.DeleteFunc(slices.Collect(maps.Keys(t.holders)), func(holder uint32) bool {
+		_, known := t.CameEmpty[holder]
+		return known || was.Storage[holder] != ""
+	})
+	if !t.Partitioned || len(unknown) == 0 {
+		return nil
 	}
-	return c.read(ctx, q, each)
+	// The sizes are read first, since a vacuum cuts a file before it counts the rows.
+	empty, err := collect[uint32](ctx, c, `SELECT holder FROM unnest($1::oid[]) holder WHERE pg_relation_size(holder) = 0`, unknown)
+	if err != nil {
+		return err
+	}
+	blank, err := collect[uint32](ctx, c, `SELECT oid FROM pg_class WHERE oid = ANY ($1::oid[]) AND relfilenode = oid AND reltuples < 0`, empty)
+	for _, holder := range blank {
+		t.CameEmpty[holder] = t.holders[holder].Maker
+	}
+	return err
 }
 
 // ReadKeys returns the rows that some encoded keys have.

@@ -23,9 +23,7 @@ import (
 )
 
 const (
-	// oldestVersion is the first that keeps to a publication's list of columns in the old tuple of an update or a delete.
-	oldestVersion = 150002
-	closeTimeout  = time.Second
+	closeTimeout = time.Second
 	// silenceLimit is how long the server may take over what needs no lock and reads no table.
 	silenceLimit = time.Minute
 )
@@ -145,8 +143,8 @@ func (c *Conn) Check(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case version < oldestVersion:
-		return Unfit("this is PostgreSQL %d.%d, and following needs 15.2 or later", version/10000, version%10000)
+	case losesChanges(version):
+		return Unfit("this is PostgreSQL %d.%d, whose logical decoding can lose changes: following needs 15.13, 16.9, 17.5, or a later release", version/10000, version%10000)
 	case recovering:
 		return UnfitError{ErrStandby}
 	case level != "logical":
@@ -155,6 +153,15 @@ func (c *Conn) Check(ctx context.Context) error {
 		return Unfit("synchronous_standby_names (%s) would take the follower for a standby, so that commits would wait for it: list the real standbys by name", standbys)
 	}
 	return nil
+}
+
+// losesChanges reports whether a release is from before May 2025. Those decode with a stale catalog after a change that takes no strong lock,
+// and so may send nothing more of a table that has joined a publication.
+func losesChanges(version int) bool {
+	const oldestMajor = 15
+	firstSound := map[int]int{15: 13, 16: 9, 17: 5}
+	major, minor := version/10000, version%10000
+	return major < oldestMajor || minor < firstSound[major]
 }
 
 func namesStandby(list, application string) bool {
@@ -192,6 +199,11 @@ type Origin struct {
 	System   string
 	Database string
 	Timeline int32
+}
+
+// SameDatabase reports whether the numbers of tables and columns mean the same in both.
+func (o Origin) SameDatabase(other Origin) bool {
+	return o.System == other.System && o.Database == other.Database
 }
 
 // Identify returns the server's origin. If the log up to some position of an earlier origin is not part of its own, it also says why not.

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -9,6 +10,12 @@ import (
 func TestAFollowerIsNeverASynchronousStandby(t *testing.T) {
 	for list, want := range map[string]bool{"": false, "FIRST 1 (a, b)": false, "*": true, "ANY 2 (a, *)": true, `a, "Tidemark Follow"`: true} {
 		must.Equal(t, list, namesStandby(list, "tidemark follow"), want)
+	}
+}
+
+func TestReleasesThatLoseChangesAreKnown(t *testing.T) {
+	for version, want := range map[int]bool{140020: true, 150012: true, 150013: false, 160008: true, 160009: false, 170004: true, 170005: false, 180000: false, 190000: false} {
+		must.Equal(t, fmt.Sprint(version), losesChanges(version), want)
 	}
 }
 

@@ -99,7 +99,7 @@ func (s *Stream) report(ctx context.Context) error {
 func (s *Stream) receive(ctx context.Context, decoder *changes.Decoder, hand func(context.Context, changes.Piece) error) (err error) {
 	piece, complete := changes.Piece{Reach: s.start, End: s.start}, true
 	for position := LSN(0); err == nil; {
-		if complete && (piece.End > position || !piece.Time.IsZero()) {
+		if complete && (piece.End > position || piece.XID != 0) {
 			position = max(position, piece.End)
 			s.handing.Store(true)
 			err = hand(ctx, piece)

@@ -12,7 +12,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/tools/follow/changes"
 )
 
-const textOID, oidOID, varcharOID = 25, 26, 1043
+const textOID, varcharOID = 25, 1043
 
 // Table is a published table that can be followed.
 type Table struct {
@@ -25,12 +25,13 @@ type Table struct {
 	Partitioned bool
 	// AlwaysLogged says that PostgreSQL would refuse to make it unlogged, as the publication names it.
 	AlwaysLogged bool
-	// Arrivals says how each partition came.
-	Arrivals map[uint32]changes.Arrival
+	// CameEmpty has the partitions that are known to have brought no rows and to have their first files, with the transactions that made them.
+	CameEmpty map[uint32]uint32
 
 	relation string
 	filter   string
-	holders  map[uint32]string // the names of the relations that hold its rows
+	holders  map[uint32]holderRow // the relations that hold its rows
+	types    []changes.Type
 	// order has an expression for each column of the key, which sorts as the cluster does, and operand what makes a like value of a parameter.
 	order, operand []string
 }
@@ -45,7 +46,7 @@ type Shape struct {
 	// Guard is the constraint or index that keeps the key unique. Between two of them, rows may have shared a key.
 	Guard   uint32
 	Columns []ColumnShape
-	// LastColumn is the highest number that a column has had.
+	// LastColumn is the highest number that a column has had, or zero if the publication lists its columns.
 	LastColumn int
 	// Storage has an entry for each relation that holds rows. That changes when it is truncated, rewritten or attached, of which the stream says little or nothing.
 	Storage map[uint32]string
@@ -53,11 +54,10 @@ type Shape struct {
 	Toast uint32 `json:",omitempty"`
 }
 
-// ColumnShape identifies a column, and how its values are printed.
+// ColumnShape identifies a column, and the versions of the catalog's rows that say how its values are printed.
 type ColumnShape struct {
 	Name   string
 	Number int
-	Type   string
 	Writer uint32           // the transaction that last altered it
 	Labels map[uint32]Label `json:",omitempty"` // of an enum
 }
@@ -68,20 +68,26 @@ type Label struct {
 	Writer uint32 // shows a renaming that was undone
 }
 
-// Equal reports whether nothing has changed.
-func (s Shape) Equal(o Shape) bool {
-	same := func(a, b ColumnShape) bool { return a.Continues(b) && b.Continues(a) && a.Writer == b.Writer }
-	return s.Published == o.Published && s.Guard == o.Guard && slices.Equal(s.Key, o.Key) && slices.EqualFunc(s.Columns, o.Columns, same) && maps.Equal(s.Storage, o.Storage)
+// SameTable reports whether two shapes of one database are of one table, in which the names of the key stand for the same columns.
+func (s Shape) SameTable(o Shape) bool {
+	number := func(in Shape, name string) int {
+		if i := slices.IndexFunc(in.Columns, func(c ColumnShape) bool { return c.Name == name }); i >= 0 {
+			return in.Columns[i].Number
+		}
+		return 0
+	}
+	return s.OID == o.OID && !slices.ContainsFunc(o.Key, func(name string) bool { return number(s, name) != number(o, name) })
 }
 
-// Continues reports whether this is an earlier column, and prints that one's values as before.
-func (c ColumnShape) Continues(was ColumnShape) bool {
-	for oid, label := range was.Labels {
-		if c.Labels[oid] != label {
-			return false
-		}
-	}
-	return c.Name == was.Name && c.Number == was.Number && c.Type == was.Type
+// Equal reports whether nothing has changed.
+func (s Shape) Equal(o Shape) bool {
+	return s.Published == o.Published && s.Guard == o.Guard && slices.Equal(s.Key, o.Key) && s.LastColumn == o.LastColumn &&
+		slices.EqualFunc(s.Columns, o.Columns, ColumnShape.Equal) && maps.Equal(s.Storage, o.Storage)
+}
+
+// Equal reports whether both are one column, of which nothing has been altered.
+func (c ColumnShape) Equal(o ColumnShape) bool {
+	return c.Name == o.Name && c.Number == o.Number && c.Writer == o.Writer && maps.Equal(c.Labels, o.Labels)
 }
 
 // Compile returns the table as a decoder takes it.
@@ -90,7 +96,7 @@ func (t *Table) Compile(history changes.History) *changes.Table {
 	if err != nil {
 		panic(err) // newTable has checked it
 	}
-	compiled.Partitions = slices.Collect(maps.Keys(t.holders))
+	compiled.Types, compiled.Partitions = t.types, slices.Collect(maps.Keys(t.holders))
 	return compiled
 }
 
@@ -107,15 +113,17 @@ func newTable(r relationRow, types map[uint32]typeRow, utf8 bool) (*Table, error
 	}
 	t := &Table{
 		OID: r.OID, Definition: schema.Definition{Name: r.Name, PrimaryKey: key}, relation: quoteName(r.Schema, r.Name), filter: r.Filter,
-		Partitioned: r.Partitioned, AlwaysLogged: r.Named, Arrivals: map[uint32]changes.Arrival{},
+		Partitioned: r.Partitioned, AlwaysLogged: r.Named, CameEmpty: map[uint32]uint32{},
 		Shape:   Shape{Published: fmt.Sprint(r.OID, " ", r.Entries), OID: r.OID, Key: key, Guard: guard, LastColumn: r.LastColumn, Storage: map[uint32]string{}, Toast: r.Toast},
-		holders: map[uint32]string{}, order: make([]string, len(key)), operand: make([]string, len(key)),
+		holders: map[uint32]holderRow{}, order: make([]string, len(key)), operand: make([]string, len(key)),
 	}
 	for _, h := range r.Holders {
 		t.Defaulted = append(t.Defaulted, h.Defaulted...)
 		if !r.Partitioned || h.OID != r.OID {
-			t.Shape.Storage[h.OID], t.holders[h.OID] = h.Storage, quoteName(h.Schema, h.Name)
-			t.Arrivals[h.OID] = changes.Arrival{Rewritten: h.Rewritten, Moved: h.Moved, Attachers: h.Attachers}
+			t.Shape.Storage[h.OID], t.holders[h.OID] = h.Storage, h
+		}
+		if h.Born && h.OID != r.OID {
+			t.CameEmpty[h.OID] = h.Maker
 		}
 	}
 	for _, c := range r.Columns {
@@ -175,23 +183,22 @@ func (t *Table) addColumn(c columnRow, types map[uint32]typeRow, utf8 bool) erro
 	for own.Base != 0 { // a domain
 		own, modifier = types[own.Base], own.Modifier
 	}
-	inner := own
+	inner, steady := own, own.Steady
 	for inner.Base != 0 || inner.Element != 0 {
 		inner = types[max(inner.Base, inner.Element)]
+		steady = steady && inner.Steady
 	}
-	if inner.Kind == "c" || inner.OID < 16384 && strings.HasPrefix(inner.Name, "reg") {
+	if !steady {
 		return fmt.Errorf("has the column %s of type %s, whose text can change without a word in the stream: "+
 			"change its type, or publish the table with a list of its other columns", name, own.Name)
 	}
 	place := slices.Index(t.Definition.PrimaryKey, c.Name)
 	column := pgcopy.ColumnOf(c.Name, pgcopy.OID(own.OID), modifier, place >= 0)
-	shape := ColumnShape{Name: c.Name, Number: c.Number, Writer: c.Writer, Type: pgcopy.TypeName(column), Labels: inner.Labels}
-	isText := own.OID == textOID || own.OID == varcharOID
-	if column.Type == schema.String && !isText || own.OID == oidOID { // an integer becomes an oid without a rewrite, and loses its sign
-		shape.Type = fmt.Sprint(own.OID)
-	}
+	shape := ColumnShape{Name: c.Name, Number: c.Number, Writer: c.Writer, Labels: inner.Labels}
+	t.types = append(t.types, changes.Type{OID: c.Type, Modifier: c.Modifier})
 	t.Definition.Columns, t.Shape.Columns = append(t.Definition.Columns, column), append(t.Shape.Columns, shape)
 	if place >= 0 {
+		isText := own.OID == textOID || own.OID == varcharOID
 		t.order[place], t.operand[place] = orderOf(name, column.Type == schema.String, isText, c.Plain, utf8)
 	}
 	return nil
