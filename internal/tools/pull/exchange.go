@@ -60,7 +60,7 @@ func (f partsFolder) show(s partsSwap) error {
 		return err
 	})
 	if err == nil {
-		defer lock.Close()
+		defer unlockStaging(lock)
 		err = f.showByExchange(s)
 	}
 	if renameRefused(err) {

@@ -74,7 +74,7 @@ func (f partsFolder) makeStaging() error {
 	return err
 }
 
-// lockStaging keeps other shards from exchanging the table's folder, and from removing the staging folder, until the file is closed.
+// lockStaging keeps other shards from exchanging the table's folder, and from removing the staging folder, until [unlockStaging].
 // The error is [errors.ErrUnsupported] where folders cannot be locked, as on NFS.
 func (f partsFolder) lockStaging(how int) (*os.File, error) {
 	folder, err := os.Open(f.staging)
@@ -98,10 +98,16 @@ func (f partsFolder) lockStaging(how int) (*os.File, error) {
 	return nil, errors.Join(err, folder.Close())
 }
 
+// unlockStaging does more than close the file, since a child that is just being started shares the lock.
+func unlockStaging(lock *os.File) {
+	_ = syscall.Flock(int(lock.Fd()), syscall.LOCK_UN) // it then ends with the child's copy
+	_ = lock.Close()                                   // nothing was written
+}
+
 // tidy removes the staging folder if it is empty and not in use.
 func (f partsFolder) tidy() {
 	if lock, err := f.lockStaging(syscall.LOCK_EX | syscall.LOCK_NB); err == nil {
-		defer lock.Close()
+		defer unlockStaging(lock)
 	} else if !errors.Is(err, errors.ErrUnsupported) {
 		return
 	}
