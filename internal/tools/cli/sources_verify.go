@@ -14,8 +14,9 @@ func newSourcesVerifyCommand(flags *clientFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "verify NAME POSTGRES_URL",
 		Short: "Compare a source's tables with PostgreSQL's at one instant",
-		Long: `Verify compares each table's count of rows, length and checksum, and fails if any differs.
-It reads all of the tables in PostgreSQL, and stops neither the writers nor the follower.`,
+		Long: `Verify compares each table's count of rows, length, checksum and sum of 128-bit hashes, and fails if any differs.
+It reads all of the tables, in PostgreSQL and in the cluster, and stops neither the writers nor the follower.
+If it is killed, its snapshot verify-... stays for 8 hours, or until you delete it.`,
 		Example: `  tidemark sources verify ledger postgres://tidemark@db1/bank`,
 		Args:    postgresArgs("NAME", "POSTGRES_URL"),
 		RunE: flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
@@ -49,7 +50,9 @@ func printVerdict(cmd *cobra.Command, flags *clientFlags, verdict follow.Verdict
 	rows := [][]string{{"TABLE", "ROWS", "CHECKSUM", "POSTGRESQL"}}
 	for _, c := range verdict.Tables {
 		other := "equal"
-		if !c.Equal {
+		if !c.Equal && c.Postgres.Checksum == c.Cluster.Checksum && c.Postgres.Hashes != c.Cluster.Hashes {
+			other = "differs, although it has the same checksum"
+		} else if !c.Equal {
 			other = fmt.Sprintf("differs: %s rows, checksum %s", display.Count(c.Postgres.Rows), c.Postgres.Checksum)
 		}
 		rows = append(rows, []string{c.Table, display.Count(c.Cluster.Rows), c.Cluster.Checksum, other})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/tools/follow/changes"
 	"github.com/quarrytide/tidemark/internal/tools/follow/upstream"
@@ -35,6 +36,7 @@ type tableSum struct {
 type lineSum struct {
 	rows, bytes int64
 	checksum    uint64
+	hashes      digest.Sum
 	cells       [][]byte
 	row, line   []byte
 }
@@ -75,6 +77,7 @@ func (s *tableSum) add(sum *lineSum, row schema.Row) {
 	}
 	sum.line = s.exported.AppendLine(sum.line[:0], base.NDJSON, row)
 	sum.rows, sum.bytes, sum.checksum = sum.rows+1, sum.bytes+int64(len(sum.line)), sum.checksum+schema.Checksum(sum.line)
+	sum.hashes.AddRow(sum.line)
 }
 
 // borrow lends one of the snapshot's connections.
@@ -128,6 +131,7 @@ func (s *tableSum) readSpan(ctx context.Context, conn *upstream.Conn, span upstr
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sum.rows, s.sum.bytes, s.sum.checksum = s.sum.rows+sum.rows, s.sum.bytes+sum.bytes, s.sum.checksum+sum.checksum
+	s.sum.hashes.Add(sum.hashes)
 	return err
 }
 
@@ -138,5 +142,5 @@ func (s *tableSum) totals() Totals {
 			s.add(&s.sum, w.Row)
 		}
 	}
-	return Totals{s.sum.rows, s.sum.bytes, client.FormatChecksum(s.sum.checksum)}
+	return Totals{s.sum.rows, s.sum.bytes, client.FormatChecksum(s.sum.checksum), s.sum.hashes.String()}
 }

@@ -4,6 +4,7 @@ package follow
 // of the cluster as soon as that has passed it, and corrects PostgreSQL's totals by the few transactions in between, from a slot of its own.
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/format/digest"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 	"github.com/quarrytide/tidemark/internal/tools/follow/changes"
 	"github.com/quarrytide/tidemark/internal/tools/follow/upstream"
@@ -25,7 +27,6 @@ const (
 	// mostBetweenBytes bounds the memory for the transactions between the two snapshots.
 	mostBetweenBytes = 512 << 20
 	positionPoll     = 20 * time.Millisecond
-	snapshotSeconds  = 600.0
 )
 
 var errNoInstant = errors.New("the two sides could not be read at one instant")
@@ -35,6 +36,8 @@ type Totals struct {
 	Rows     int64  `json:"rows"`
 	Bytes    int64  `json:"bytes"`
 	Checksum string `json:"checksum"`
+	// Hashes is their [digest.Sum]. Only that shows two tables to be equal, since changes can cancel in a checksum.
+	Hashes string `json:"row_hashes"`
 }
 
 // Comparison is of one table.
@@ -62,6 +65,7 @@ type verifier struct {
 	notify      func(string)
 	name        string
 	publication *upstream.Publication
+	snapshot    string          // the cluster's, once it has been taken
 	exports     []client.Export // in the publication's order
 	verdict     Verdict
 }
@@ -129,6 +133,7 @@ func (v *verifier) compare(ctx context.Context, server *upstream.Server) error {
 		defer conn.Close()
 		pool <- conn
 	}
+	defer v.deleteSnapshot(context.WithoutCancel(ctx))
 	if err = v.measureCluster(ctx, snapshot.Position); err != nil {
 		return err
 	}
@@ -144,11 +149,18 @@ func (v *verifier) compare(ctx context.Context, server *upstream.Server) error {
 	for _, sum := range sums {
 		group.Go(func() error { return sum.read(reading, pool) })
 	}
+	hashes := make([]digest.Sum, len(v.exports))
+	group.Go(func() (err error) {
+		for i := 0; err == nil && i < len(hashes); i++ {
+			hashes[i], err = v.hashesOf(reading, v.exports[i].Table)
+		}
+		return err
+	})
 	if err = group.Wait(); err != nil {
 		return err
 	}
 	for i, e := range v.exports {
-		c := Comparison{Table: e.Table, Cluster: Totals{e.Rows, e.Bytes, e.Checksum}, Postgres: sums[i].totals()}
+		c := Comparison{Table: e.Table, Cluster: Totals{e.Rows, e.Bytes, e.Checksum, hashes[i].String()}, Postgres: sums[i].totals()}
 		c.Equal = c.Cluster == c.Postgres && sums[i].sameColumns
 		v.verdict.Tables = append(v.verdict.Tables, c)
 	}
@@ -169,11 +181,11 @@ func (v *verifier) measureCluster(ctx context.Context, from changes.LSN) error {
 	if owned := slices.Sorted(slices.Values(source.Tables)); !slices.Equal(owned, published) {
 		return fmt.Errorf("the source has the tables %q, and its publication has %q", owned, published)
 	}
-	snapshot, err := v.client.CreateSnapshot(ctx, client.SnapshotRequest{Name: "verify-" + rand.Text(), Tables: published, LeaseSeconds: new(snapshotSeconds)})
+	snapshot, err := v.client.CreateSnapshot(ctx, client.SnapshotRequest{Name: "verify-" + rand.Text(), Tables: published})
 	if err != nil {
 		return err
 	}
-	defer func() { _ = v.client.DeleteSnapshot(context.WithoutCancel(ctx), snapshot.Name) }() // otherwise its lease runs out
+	v.snapshot = snapshot.Name
 	if snapshot.Source == nil {
 		return fmt.Errorf("the source %s has been released", v.name)
 	}
@@ -189,6 +201,29 @@ func (v *verifier) measureCluster(ctx context.Context, from changes.LSN) error {
 		}
 	}
 	return nil
+}
+
+func (v *verifier) deleteSnapshot(ctx context.Context) {
+	if v.snapshot != "" {
+		_ = v.client.DeleteSnapshot(ctx, v.snapshot) // otherwise its lease runs out
+	}
+}
+
+// hashesOf downloads a table of the cluster's snapshot.
+func (v *verifier) hashesOf(ctx context.Context, table string) (sum digest.Sum, _ error) {
+	export, err := v.client.CreateExport(ctx, client.ExportRequest{Table: table, Snapshot: v.snapshot})
+	if err != nil {
+		return sum, err
+	}
+	defer func() { _ = v.client.DeleteExport(context.WithoutCancel(ctx), export.ID) }() // otherwise it goes idle
+	err = v.client.Receive(ctx, export, client.DownloadOptions{}, func(p *client.Received) error {
+		defer p.Release()
+		for line := range bytes.Lines(p.Text) {
+			sum.AddRow(line)
+		}
+		return nil
+	})
+	return sum, err
 }
 
 func (v *verifier) awaitPosition(ctx context.Context, position changes.LSN) (client.Source, error) {
@@ -216,16 +251,16 @@ func (v *verifier) readBetween(ctx context.Context, snapshot *upstream.Snapshot,
 		byTable[sum.table] = sum
 	}
 	var pieces []changes.Piece
-	end, bytes, errDone := changes.LSN(v.verdict.LSN), 0, errors.New("done")
+	end, size, errDone := changes.LSN(v.verdict.LSN), 0, errors.New("done")
 	err = stream.Run(ctx, changes.NewDecoder(slices.Collect(maps.Keys(byTable))), func(_ context.Context, p changes.Piece) error {
-		pieces, bytes = append(pieces, p), bytes+p.Bytes
+		pieces, size = append(pieces, p), size+p.Bytes
 		switch {
 		case p.Reach > end:
 			pieces = pieces[:len(pieces)-1]
 			return errDone
 		case p.Gap != nil:
 			return fmt.Errorf("%w: %s", errNoInstant, p.Gap.Error())
-		case bytes > mostBetweenBytes:
+		case size > mostBetweenBytes:
 			return fmt.Errorf("%w: a large transaction has committed between them", errNoInstant)
 		case p.End >= end:
 			return errDone
