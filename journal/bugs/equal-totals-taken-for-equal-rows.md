@@ -33,6 +33,23 @@ Hashing the rows in order would have needed a sort in PostgreSQL, within the tra
 
 **Cost.** The downloaded file is read once more.
 
+## The base of `--changes`
+
+**How it showed.** A copy was edited from `open` to `void` on 10,000 ids, and upstream got the same change. `pull --base --changes` accepted it, and the changes lacked those rows, in 5 runs of 5. Any delivery without a SHA-256 was enough, even one that was never read.
+
+**Fix.** A delivery or a manifest proves a file only by its SHA-256. A file's label still does, since its CRC runs over the whole file and is no sum.
+The manual's recipes could have sent a SHA-256. They check only the checksum, though, so `verify --export` would then have passed a weak check off as a strong one.
+
+**Cost.** A plain copy from `curl`, or from `pull --no-sha256` that has lost its label, is no longer a base for changes.
+
+## `sources verify`
+
+**How it showed.** It said "equal" with 10,000 rows different, in 6 runs of 6.
+
+**Fix.** It downloads each table while it reads PostgreSQL's, and compares the sums of their rows' hashes too.
+
+**Cost.** It now reads the cluster's rows. So its snapshot has the usual lease of eight hours in place of ten minutes, and lasts that long if the command is killed.
+
 ## Tests
 
-`client.TestEqualTotalsDoNotMakeTwoExportsOneFile`, `week.TestATargetFollowsAGrantWhoseRowsHaveTheSameChecksum` and `week.TestPostgreSQLKeepsNoWrongRowsThatHaveTheRightChecksum`.
+`client.TestEqualTotalsDoNotMakeTwoExportsOneFile`, `week.TestATargetFollowsAGrantWhoseRowsHaveTheSameChecksum`, `week.TestPostgreSQLKeepsNoWrongRowsThatHaveTheRightChecksum`, `e2e.TestChangesAreToldOnlyFromAProvedBase` and `following.TestVerifyFindsADifferenceThatCancelsInTheChecksum`.

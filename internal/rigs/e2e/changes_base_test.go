@@ -26,19 +26,21 @@ func TestChangesAreToldOnlyFromAProvedBase(t *testing.T) {
 	}{
 		"its label":                  {"csv", "pull -o old; forget", told, true},
 		"its delivery":               {"csv", "pull -o - > old", told, false},
-		"a delivery with no SHA-256": {"ndjson", "pull -o - --no-sha256 > old", told, false},
+		"its label, with no SHA-256": {"ndjson", "pull -o old --no-sha256; forget", told, true},
 		"another file's label":       {"csv", "pull -o old --columns id; pull -o first; cat first > old", told, false},
 		"its manifest":               {"csv", "pull -o d/; mkdir e; cp d/* e; ln -s e/ledger.csv old; forget", told, false},
 		"its zstd frames":            {"csv --zstd", "pull -o first; cat first > old; forget", told, false},
 		"its Parquet footer":         {"parquet", "pull -o first; cat first > old; forget", told, false},
 		"a first night":              {"csv", "touch old", "old is empty, as on a first night", false},
 
-		"cut at a line's end": {"csv", "pull -o old; head -n 2 old > cut; cat cut > old", changed, true},
-		"emptied":             {"ndjson", "pull -o old; : > old", "is now empty", true},
-		"copied in part":      {"ndjson", "pull -o first; head -n 1 first > old", unproved, false},
-		"edited":              {"csv", "pull -o first; sed s/2,m,1/2,m,3/ first > old", unproved, false},
-		"only a header":       {"csv", "echo id,memo,amount > old", unproved, false},
-		"forgotten":           {"csv", "pull -o - > old; forget", unproved, false},
+		"cut at a line's end":        {"csv", "pull -o old; head -n 2 old > cut; cat cut > old", changed, true},
+		"emptied":                    {"ndjson", "pull -o old; : > old", "is now empty", true},
+		"copied in part":             {"ndjson", "pull -o first; head -n 1 first > old", unproved, false},
+		"edited":                     {"csv", "pull -o first; sed s/2,m,1/2,m,3/ first > old", unproved, false},
+		"only a header":              {"csv", "echo id,memo,amount > old", unproved, false},
+		"a delivery with no SHA-256": {"ndjson", "pull -o - --no-sha256 --where id=2 > old", unproved, false},
+		"a manifest with no SHA-256": {"csv", "pull -o d/ --no-sha256; mkdir e; cp d/* e; ln -s e/ledger.csv old; forget", unproved, false},
+		"forgotten":                  {"csv", "pull -o - > old; forget", unproved, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if tc.needsLabel && unix.Setxattr(t.TempDir(), "user.test", []byte("1"), 0) != nil {

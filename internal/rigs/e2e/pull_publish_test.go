@@ -90,11 +90,11 @@ func TestChangesInAFolderReplaceEarlierChangesAndNoCopy(t *testing.T) {
 		refused() { if second "$@" 2> said; then exit 1; fi; grep 'changes must not replace' said; }
 		`
 	for name, script := range map[string]string{ // a pull of another table replaces the manifest, and 0.4 kept no records
-		"unlisted parts":    `first --format parquet; rm lake/manifest.json; second --format parquet && test -z "$(ls -A lake/ledger | grep -v parquet$)"`,
-		"an unlisted copy":  `first --format parquet; pull tuesday --format parquet; rm lake/manifest.json; refused --format parquet`,
-		"no hash":           `first --no-sha256; rm lake/.*.changes; second`,
-		"no hash, and zstd": `first --no-sha256 --zstd; rm lake/.*.changes; second --zstd`,
-		"a copy, no hash":   `first --no-sha256; rm lake/.*.changes; cp want lake/ledger.ndjson; refused`,
+		"unlisted parts":   `first --format parquet; rm lake/manifest.json; second --format parquet && test -z "$(ls -A lake/ledger | grep -v parquet$)"`,
+		"an unlisted copy": `first --format parquet; pull tuesday --format parquet; rm lake/manifest.json; refused --format parquet`,
+		"no hash":          `first --no-sha256; second --no-sha256; rm lake/.*.changes; refused`,
+		"a hash, and zstd": `first --zstd; rm lake/.*.changes; second --zstd`,
+		"a copy, no hash":  `first --no-sha256; rm lake/.*.changes; cp want lake/ledger.ndjson; refused`,
 	} {
 		t.Run(name, func(t *testing.T) { mustRun(t, f.shell(t, t.TempDir(), functions+script)) })
 	}

@@ -95,7 +95,7 @@ run, or its export was deleted (the next run starts a new export).`,
 	// Without the SHA-256 a pull takes a third less CPU, and is no longer held to the 1.3 to 1.7 GB/s that one core can hash. It is off by
 	// default because that hash is the only proof of a copy once its export has ended. Use it on a link of over 2 Gbit/s, for a copy that
 	// nobody will verify later. journal/pull-speed.md has the numbers.
-	flags.BoolVar(&p.noSHA256, "no-sha256", false, "leave out the copy's SHA-256, which is quicker; each piece is still checked, but verify --export cannot check the copy later")
+	flags.BoolVar(&p.noSHA256, "no-sha256", false, "leave out the copy's SHA-256, which is quicker; each piece is still checked, but verify --export cannot check the copy later, and --changes knows it only by its extended attribute")
 	flags.IntVar(&p.parallel, "parallel", 0, "pieces to fetch at once (by default it adapts)")
 	flags.Var(&p.limitRate, "limit-rate", "most bytes a second to take from the network, such as 20MB")
 	return cmd

@@ -87,7 +87,7 @@ func TestNoChangesAreToldFromAMissingOrCutBase(t *testing.T) {
 	p.must(os.Remove(p.job.Base))
 	refused("there is no earlier copy " + p.job.Base + " to tell the changes from: if this is your first, create it as an empty file")
 	p.must(os.WriteFile(p.job.Base, whole[:70], 0o600))
-	refused("nothing proves that " + p.job.Base + " is as it was pulled, since it has no label and matches no delivery that the cluster remembers: " + startAfresh)
+	refused("nothing proves that " + p.job.Base + " is as it was pulled, since it has no label and matches the SHA-256 of no delivery that the cluster remembers: " + startAfresh)
 
 	p.must(os.WriteFile(p.job.Base, whole, 0o600))
 	p.job.Progress = func(done, total int64) {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,8 +12,6 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/quarrytide/tidemark/client"
 )
 
 // Changes replace only earlier changes. They are of no use without the copy that they apply to, and its instant may be gone from the cluster.
@@ -121,18 +118,9 @@ func isPlaceholder(path string) bool {
 	return info.Size() == 0 && (isMountPoint(path) || unix.Access(dir+".", unix.W_OK) != nil)
 }
 
-// describes reports whether a file is the one that is listed. A pull with --no-sha256 lists only the length and checksum of its text.
+// describes reports whether a file is proved to be the one that is listed. A pull with --no-sha256 lists nothing that could.
 func (l listing) describes(ctx context.Context, path string) bool {
-	if l.SHA256 != "" {
-		return checkSHA256(ctx, path, l.SHA256) == nil
-	}
-	f, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	m, err := Measure(ctx, f, io.Discard, Wanted{})
-	return err == nil && m.Bytes == l.Bytes && client.FormatChecksum(m.Checksum) == l.Checksum
+	return l.SHA256 != "" && checkSHA256(ctx, path, l.SHA256) == nil
 }
 
 // checkManifestReplaceable refuses changes for a folder whose manifest is not one of changes. A copy's manifest is part of it.

@@ -64,8 +64,6 @@ type folderListing = client.FolderManifest[listing]
 type listing struct {
 	Table, Since string
 	File, SHA256 string
-	Bytes        int64
-	Checksum     string
 	Parts        []client.ManifestPart
 }
 

@@ -53,7 +53,7 @@ func (j Job) proveBase(ctx context.Context) error {
 	case labelled:
 		return fmt.Errorf("%s has changed since it was pulled: %s", j.Base, startAfresh)
 	}
-	return fmt.Errorf("nothing proves that %s is as it was pulled, since it has no label and matches no delivery that the cluster remembers: %s", j.Base, startAfresh)
+	return fmt.Errorf("nothing proves that %s is as it was pulled, since it has no label and matches the SHA-256 of no delivery that the cluster remembers: %s", j.Base, startAfresh)
 }
 
 // measureCopy also reports whether the copy's container shows that it is whole. Tidemark's zstd and Parquet files have lengths and checksums, which other writers do not keep.
@@ -73,9 +73,9 @@ func measureCopy(ctx context.Context, path string) (m Measurement, whole bool, _
 	return m, headBytes > 0 && head.TextBytes == m.Bytes || m.exportID != "", err
 }
 
-// wasDeliveredBy goes by the length and checksum alone if the client left no SHA-256.
+// wasDeliveredBy needs the SHA-256 that the client left. A length and a checksum would pass an edit that cancels.
 func (m Measurement) wasDeliveredBy(d client.Delivery) bool {
-	return d.Since == "" && d.Bytes != nil && *d.Bytes == m.Bytes && d.Checksum == client.FormatChecksum(m.Checksum) && (d.SHA256 == "" || d.SHA256 == m.SHA256.Export)
+	return d.Since == "" && d.Bytes != nil && *d.Bytes == m.Bytes && d.SHA256 != "" && d.SHA256 == m.SHA256.Export
 }
 
 // withProvedBase calls read, and then proves that the base was as it was pulled. It may have changed during the download.
