@@ -16,14 +16,13 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/quick"
 )
 
-// One process can tell only one story at a time (see [Try]). So a large machine runs a process for each test, and one at a time for
-// every coresPerProcess, which leaves most of its cores to the other packages.
-const coresPerProcess, threadsPerProcess = 8, 4
+// One process can tell only one story at a time (see [Try]). So each test has a process, and as many run at once as there are cores, up to a limit.
+const mostProcesses, threadsPerProcess = 4, 4
 
 func TestMain(m *testing.M) {
 	flag.Parse()
 	quick.Only("TestFeaturesInAnyOrderAgreeWithAModel")
-	processes := runtime.GOMAXPROCS(0) / coresPerProcess
+	processes := min(runtime.GOMAXPROCS(0), mostProcesses)
 	if processes < 2 || !isPlainRun() {
 		m.Run()
 	} else if err := runEachAlone(processes); err != nil {
