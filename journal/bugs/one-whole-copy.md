@@ -46,7 +46,7 @@ No read had a wrong count or two nights. A read that lists the old names and ope
 Two folders that release 0.5 left, one killed among its removals and one while staging, were finished with no part fetched twice.
 
 **What is left.** Tables change one after another, so only the manifest says that all are of one instant.
-A container that has mounted the table's folder itself keeps the old, emptied one. The exchange on macOS has been compiled, and not run.
+A container that had mounted the table's folder itself [kept the old, emptied one](mounted-folder-empties.md). The exchange on macOS has been compiled, and not run.
 
 **Tests.** `pull.TestAReaderOfATablesFolderNeverGetsAMixtureOrAPart`, `pull.TestAnEarlierReleasesHalfSwapIsFinished`, `pull.TestAnExchangeKeepsWhatOtherShardsHaveShownSinceItWasPlanned`,
 `TestAPullThatIsKilledAtAnyStepLeavesOneWholeCopyAndIsCompletedWithNoCluster` and `TestATablesFolderThatCannotMoveIsStillReplacedWhole`.

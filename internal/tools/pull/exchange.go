@@ -4,9 +4,10 @@ package pull
 //
 //  1. A second folder is filled with hard links to the new parts.
 //  2. The two folders are exchanged, in one step.
-//  3. The staged names and the old folder are removed.
+//  3. The original folder gets the new parts too, and is exchanged back, since a container that has mounted it goes wherever it goes.
+//  4. The second folder is removed.
 //
-// A kill at any step leaves every new part staged or in place, so the next run begins again at step 1.
+// A kill at any step leaves every new part staged or in place, so the next run finishes steps 3 and 4, and begins again at step 1.
 // A part's name holds its instant, so a reader that listed the old names finds them missing, and never gets new rows under them.
 //
 // Wherever files that end with ".parquet" are not one whole copy, a barrier lies among them: a file with that ending which no reader accepts.
@@ -14,7 +15,9 @@ package pull
 // A search of all subfolders fails while there is a second folder. A folder that cannot be exchanged is changed in place behind a barrier.
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"slices"
@@ -50,6 +53,18 @@ func (f partsFolder) barIfEmpty() error {
 // The second folder is two levels below the staging folder, so that neither it nor its barrier is found by FOLDER/*/*.parquet.
 func (f partsFolder) workshop() string { return f.staging + "exchange/" }
 func (f partsFolder) second() string   { return f.workshop() + "table" }
+
+// originalNote has the inode of the table's own folder, which tells after a kill which of the two that is.
+func (f partsFolder) originalNote() string { return f.workshop() + "original" }
+
+// inodeOf returns nothing for a folder that is missing.
+func inodeOf(dir string) []byte {
+	info, err := os.Stat(dir)
+	if err != nil {
+		return nil
+	}
+	return fmt.Append(nil, info.Sys().(*syscall.Stat_t).Ino)
+}
 
 // show makes the folder hold a swap's fresh parts, and none of its stale ones.
 func (f partsFolder) show(s partsSwap) error {
@@ -101,7 +116,7 @@ func (f partsFolder) fillSecond(names []string) error {
 		return err
 	}
 	_ = imitateFolder(f.workshop(), f.path) // so that another user's shard can clear it
-	if err := errors.Join(raiseBarrier(f.workshop()), os.Mkdir(f.second(), 0o700)); err != nil {
+	if err := errors.Join(os.WriteFile(f.originalNote(), inodeOf(f.path), 0o666), raiseBarrier(f.workshop()), os.Mkdir(f.second(), 0o700)); err != nil {
 		return err
 	}
 	if imitateFolder(f.second(), f.path) != nil { // some of its readers would be shut out
@@ -119,20 +134,70 @@ func (f partsFolder) fillSecond(names []string) error {
 	return durable.SyncFolder(f.second() + "/")
 }
 
-// clearWorkshop removes the second folder, whether or not that has been exchanged. Other programs' files go back to the table's folder.
-func (f partsFolder) clearWorkshop() error {
-	entries, err := os.ReadDir(f.second())
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
+// returnOriginal puts the table's own folder back with the parts that are shown, if it has been exchanged. Whoever has mounted it finds a barrier meanwhile.
+func (f partsFolder) returnOriginal() error {
+	noted, _ := os.ReadFile(f.originalNote()) // without it, there was no exchange
+	if len(noted) == 0 || !bytes.Equal(noted, inodeOf(f.second())) {
+		return nil
 	}
-	for _, e := range entries {
-		if path := f.second() + "/" + e.Name(); isPartName(e.Name()) || e.Name() == barrierName {
-			err = errors.Join(err, os.Remove(path))
-		} else {
-			err = errors.Join(err, durable.Rename(path, f.placed(e.Name())))
+	names, err := f.shown()
+	if err != nil {
+		return err
+	}
+	if err := f.emptySecond(); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := os.Link(f.placed(name), f.second()+"/"+name); err != nil {
+			return err
 		}
 	}
-	for _, path := range []string{f.second(), f.workshop() + barrierName, f.workshop()} {
+	if err := durable.SyncFolder(f.second() + "/"); err != nil {
+		return err
+	}
+	if isAbsent(f.placed(barrierName)) {
+		err = removeDurably(f.second() + "/" + barrierName)
+	}
+	if err != nil {
+		return err
+	}
+	place, err := realFolder(f.path)
+	if err != nil {
+		return err
+	}
+	return durable.Exchange(f.second(), place)
+}
+
+// emptySecond leaves a barrier in the place of the second folder's parts, for a reader that is in it.
+func (f partsFolder) emptySecond() error {
+	if err := raiseBarrier(f.second() + "/"); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(f.second())
+	for _, e := range entries {
+		if isPartName(e.Name()) {
+			err = errors.Join(err, os.Remove(f.second()+"/"+e.Name()))
+		}
+	}
+	return err
+}
+
+// clearWorkshop removes the second folder, whether or not that has been exchanged. Other programs' files go to the table's folder.
+func (f partsFolder) clearWorkshop() error {
+	err := f.returnOriginal()
+	if err == nil && !isAbsent(f.second()) {
+		err = f.emptySecond()
+	}
+	if err != nil {
+		return err
+	}
+	entries, _ := os.ReadDir(f.second()) // what it misses keeps the folder from being removed
+	for _, e := range entries {
+		if e.Name() != barrierName {
+			err = errors.Join(err, durable.Rename(f.second()+"/"+e.Name(), f.placed(e.Name())))
+		}
+	}
+	for _, path := range []string{f.second() + "/" + barrierName, f.second(), f.originalNote(), f.workshop() + barrierName, f.workshop()} {
 		if err == nil {
 			err = removeIfThere(path)
 		}

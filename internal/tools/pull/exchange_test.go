@@ -163,3 +163,24 @@ func TestAnEarlierReleasesHalfSwapIsFinished(t *testing.T) {
 		})
 	}
 }
+
+// A handle follows a folder as a container's mount of it does.
+func TestAMountedFolderGetsEachNightEvenAfterAKill(t *testing.T) {
+	l := newLake(t)
+	mounted := must.Get(os.OpenRoot(l.path))
+	defer mounted.Close()
+	for night := 2; night <= 4; night++ {
+		swap := l.stage(night, noShard)
+		_, names := partsOfNight(night)
+		if night > 2 { // a run was killed just after the first exchange
+			must.Do(l.fillSecond(names), durable.Exchange(l.second(), l.dir+"t"))
+		}
+		if night > 3 { // and the next while it refilled the original
+			must.Do(l.emptySecond())
+			must.Equal(t, "what the mount shows meanwhile", must.Get(fs.Glob(mounted.FS(), "*")), []string{barrierName})
+		}
+		must.Do(swap.carryOut(l.dir))
+		l.wantOnly(night)
+		must.Equal(t, "what the mount shows", must.Get(fs.Glob(mounted.FS(), "*")), names)
+	}
+}
