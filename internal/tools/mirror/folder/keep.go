@@ -4,12 +4,14 @@ package folder
 // So a copy that somebody has renamed or duplicated stays, and so does anything that has been put into one.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"regexp"
+	"slices"
 	"syscall"
 
 	"github.com/quarrytide/tidemark/client"
@@ -29,21 +31,43 @@ func (t *Target) manifestOf(name string) (Manifest, error) {
 	return m, err
 }
 
-// needless returns the copies that are not among the last to have been current, by name.
-func (t *Target) needless() (map[string]Manifest, error) {
+// copies returns the manifests of the folders in copies/ that have a copy's name. One that no sync has made there gets the zero value, which lists nothing.
+func (t *Target) copies() (map[string]Manifest, error) {
 	entries, err := os.ReadDir(t.dir + copiesDir)
 	found := map[string]Manifest{}
 	for _, entry := range entries {
 		if name := entry.Name(); entry.IsDir() && copyName.MatchString(name) {
-			found[name], _ = t.manifestOf(name) // without one it lists nothing, and goes only if it is empty
+			found[name], _ = t.manifestOf(name)
 		}
 	}
-	name := t.name
-	for range min(t.options.Keep, len(found)) {
-		previous := found[name].Previous
-		delete(found, name)
-		name = previous
+	return found, unlessKept(err)
+}
+
+// byRecency orders the copies that a sync has made: first the last to have been current, for as far back as each names the one before, and then the rest by their instants.
+func byRecency(copies map[string]Manifest, current string) (names []string) {
+	for name := current; copies[name].Name != "" && !slices.Contains(names, name); name = copies[name].Previous {
+		names = append(names, name)
 	}
+	chained := len(names)
+	for name, m := range copies {
+		if m.Name != "" && !slices.Contains(names[:chained], name) {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names[chained:], func(a, b string) int {
+		return cmp.Or(cmp.Compare(copies[b].SnapshotTS, copies[a].SnapshotTS), cmp.Compare(b, a))
+	})
+	return names
+}
+
+// needless returns all but the most recent copies, by name. One that is gone, renamed or without its manifest does not count among those.
+func (t *Target) needless() (map[string]Manifest, error) {
+	found, err := t.copies()
+	recent := byRecency(found, t.name)
+	for _, name := range recent[:min(t.options.Keep, len(recent))] {
+		delete(found, name)
+	}
+	delete(found, t.name)
 	return found, err
 }
 

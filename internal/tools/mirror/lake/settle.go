@@ -70,8 +70,8 @@ func (t *table) prune(ctx context.Context, keep int) error {
 	}
 	for version, copies := t.Version, 1; copies < keep && version > 0 && len(spent) > 0; version-- {
 		actions, err := t.read(ctx, deltalog.CommitName(version), deltalog.DecodeCommit)
-		if errors.Is(err, fs.ErrNotExist) { // someone has cleaned the log, so nobody can go further back
-			break
+		if errors.Is(err, fs.ErrNotExist) { // nothing then says which copies have the files, so they stay until enough copies follow the gap
+			return nil
 		} else if err != nil {
 			return err
 		}
