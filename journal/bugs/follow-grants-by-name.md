@@ -5,7 +5,7 @@
 **How it showed.** A partner had the columns `id` and `note` of `accounts`.
 
 1. A migration dropped `accounts`, and gave its name to a table that nobody had been granted. The partner's next export had that table's private notes.
-2. A migration renamed `ssn` to `note`, and published a second table, which had to be adopted. After `follow --adopt` the partner's export had the values of `ssn`.
+2. A migration renamed `ssn` to `note`, and published a second table, which had to be adopted. After `follow --adopt` the partner's export had the values of `ssn`. So it had when the rename followed `ranges recover`, with no adoption.
 
 **Cause.** The follower took another table of the same name for a fresh copy of the old one. And only its note says [which column a name stands for](follow-grants.md). An adoption or a recovery erases that, and a restore never has it. Tables were then filled by name.
 

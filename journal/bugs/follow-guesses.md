@@ -37,6 +37,17 @@ What cannot be followed exactly is refused:
 - A type whose output function is not `IMMUTABLE`, unless it depends only on settings that the follower fixes. That replaces a list of names, and takes in extensions' types.
 - JSON's `null` as a whole value, which stops the follower as `NaN` does.
 
+## Two later finds
+
+Another model-run tester found both.
+
+**A partition that came and went during a copy left its rows for good:** five rows too many, in four runs of four. The stream names a partition only before its first change, and the decoder had skipped that one, since the copy had it. A skipped change is now checked too, unless it committed before the table was described.
+Checking all of them would never end: a write to a partition that is then dropped lies in the stream before each new copy.
+
+**A `DROP COLUMN` during the start of a session stopped the follower,** with a false reason. The first reading of the catalog is not yet covered by a fingerprint of its columns, and its faults were believed all the same. Now only a covered reading counts.
+
+`changes.TestAPartitionIsCheckedEvenIfTheCopyHasItsFirstChange` and `following.TestAColumnThatIsDroppedDuringADescriptionIsNoFault` show them.
+
 ## Options
 
 | Option | Why it lost |

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
@@ -27,6 +29,19 @@ func TestEveryUnfitTableIsNamedBeforeAnythingIsMade(t *testing.T) {
 	s.start("follow", "postgres://follower:"+password+"/x@host/db", "--publication", source).exits(2)
 	s.start("sources", "verify", s.url(), source).exits(2)
 	must.Equal(t, "what was made", len(s.slots())+len(must.Get(s.client.Tables(t.Context())))+len(must.Get(s.client.Sources(t.Context()))), 0)
+}
+
+func TestAColumnThatIsDroppedDuringADescriptionIsNoFault(t *testing.T) {
+	s := newStage(t, 1, parted+`CREATE TABLE plain (id int PRIMARY KEY, other int); ALTER PUBLICATION bank ADD TABLE plain`)
+	var f *process
+	s.ok(s.withConn(func(migration *pgx.Conn) error {
+		must.Get(migration.Exec(t.Context(), `BEGIN; ALTER TABLE parted DROP other; ALTER TABLE plain DROP other`))
+		f = s.follow()
+		f.awaitRunning("it waits for the migration", func() bool { return len(s.texts(`SELECT '' FROM pg_locks WHERE NOT granted`)) > 0 })
+		_, err := migration.Exec(t.Context(), `COMMIT`)
+		return err
+	}))
+	f.matches("parted", "plain")
 }
 
 // A step is some transactions, and whether the table must be copied afresh for them.

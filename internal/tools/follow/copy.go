@@ -193,7 +193,7 @@ func (c *copier) beginCopy(ctx context.Context, t *upstream.Table, there client.
 		progress.Left = append(progress.Left, &spanNote{Span: span})
 	}
 	c.change(func() {
-		*n = tableNote{Shape: t.Shape, History: changes.History{Copied: c.snapshot.Position}, Copy: progress}
+		*n = tableNote{Shape: t.Shape, History: changes.History{Copied: c.snapshot.Position, Described: c.publication.Probe.OldestUnseen()}, Copy: progress}
 	})
 	return nil
 }

@@ -156,14 +156,13 @@ func (d *Decoder) table(oid uint32) *Table {
 }
 
 func (d *Decoder) change(m rowMessage) (err error) {
-	t, partition := d.table(m.relation), d.described
+	partition := d.described
 	d.described = 0
-	if t == nil {
-		return nil
-	} else if partition != 0 && partition != m.relation {
-		err = d.checkPartition(t, partition)
+	if root := d.tables[m.relation]; root != nil && partition != 0 && partition != m.relation {
+		err = d.checkPartition(root, partition)
 	}
-	if err != nil {
+	t := d.table(m.relation)
+	if err != nil || t == nil {
 		return err
 	}
 	r := d.relations[m.relation]
@@ -214,8 +213,12 @@ func (d *Decoder) add(c Change) {
 	d.piece.Bytes += changeBytes + len(c.Row) + len(c.Key) + len(c.Old)
 }
 
-// checkPartition goes before a partition's first change since it was described.
+// checkPartition goes before a partition's first change since it was described. The later ones do not name it, so that holds even if the copy has this one.
+// But what was wrong with it before the table was described had ended by then, and PostgreSQL describes a partition again once it has changed.
 func (d *Decoder) checkPartition(t *Table, partition uint32) error {
+	if d.piece.Reach <= t.Copied && int32(d.piece.XID-t.Described) < 0 {
+		return nil
+	}
 	if !slices.Contains(t.Partitions, partition) {
 		return &Gap{t.Name, "has had another partition for a while"}
 	}

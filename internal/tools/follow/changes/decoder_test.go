@@ -8,10 +8,12 @@ import (
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
+// xid is that of every transaction.
+const xid = 7
+
 var be = binary.BigEndian
 
 func begin(commitAt uint64) []byte {
-	const xid = 7
 	return be.AppendUint32(append(be.AppendUint64([]byte{'B'}, commitAt), make([]byte, 8)...), xid)
 }
 
@@ -94,6 +96,17 @@ func TestOnlyRowsWithTheTablesFirstColumnsAreFollowed(t *testing.T) {
 	table.Types = []Type{{}, {OID: 26}, {}}
 	first := decodeAll(&table, begin(10), describe("id", "n", "body"), write('I', "N 1 2 3"), commit(30))[0]
 	must.Equal(t, "whether another type is a gap", first.Gap != nil, true)
+}
+
+func TestAPartitionIsCheckedEvenIfTheCopyHasItsFirstChange(t *testing.T) {
+	unknown := describe("id", "n", "body")
+	be.PutUint32(unknown[1:], docs.OID+1)
+	for described, gap := range map[uint32]bool{xid: true, xid + 1: false} {
+		table := *docs
+		table.History = History{Copied: 15, Described: described}
+		first := decodeAll(&table, begin(10), describe("id", "n", "body"), unknown, write('I', "N 1 2 3"), commit(15))[0]
+		must.Equal(t, "whether there is a gap", first.Gap != nil, gap)
+	}
 }
 
 func TestAReplicatedTransactionHasNoTime(t *testing.T) {

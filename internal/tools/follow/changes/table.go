@@ -23,7 +23,9 @@ type LSN = pglogrepl.LSN
 type History struct {
 	// Copied is the position of the table's copy, or of the earliest part of that. Earlier transactions are skipped.
 	Copied LSN `json:",omitempty"`
-	// Newcomers has the partitions that came after that, until the stream has passed them.
+	// Described is the oldest transaction that may have committed after the table was described for its copy.
+	Described uint32 `json:",omitempty"`
+	// Newcomers has the partitions that came after the copy, until the stream has passed them.
 	Newcomers []Arrival `json:",omitempty"`
 }
 

@@ -156,17 +156,18 @@ func (c *Conn) Describe(ctx context.Context, name string) (*Publication, error) 
 		case err != nil:
 			return nil, err
 		case before.Fingerprint != after.Fingerprint:
+		case p != nil && !slices.Equal(relations, p.Relations): // the fingerprint has not covered its columns
+			relations = p.Relations
 		case failure != nil:
 			return nil, failure
-		case slices.Equal(relations, p.Relations):
+		default:
 			p.Probe = after
 			return p, nil
-		default:
-			relations = p.Relations
 		}
 	}
 }
 
+// describe returns the relations even if some cannot be followed.
 func (c *Conn) describe(ctx context.Context, name string) (*Publication, error) {
 	var omitted []string
 	var utf8 bool
@@ -222,7 +223,7 @@ func newPublication(name string, relations []relationRow, types []typeRow, utf8 
 		}
 	}
 	if len(faults) > 0 {
-		return nil, UnfitError{errors.Join(faults...)}
+		return p, UnfitError{errors.Join(faults...)}
 	}
 	return p, nil
 }

@@ -27,6 +27,11 @@ func (p *Probe) Sees(xid uint32) bool {
 	return int32(xid-uint32(p.nextXID)) < 0 && !slices.ContainsFunc(p.running, func(running uint64) bool { return uint32(running) == xid })
 }
 
+// OldestUnseen returns a transaction before which it sees all.
+func (p *Probe) OldestUnseen() uint32 {
+	return uint32(slices.Min(append([]uint64{p.nextXID}, p.running...)))
+}
+
 const positionQuery = `SELECT statement_timestamp(), pg_current_wal_insert_lsn()::text, clock_timestamp(), pg_current_wal_flush_lsn()::text`
 
 // The fingerprint sums the transactions that last wrote some rows of the catalog, so it also shows a change that was undone. It takes no lock on a user's table.

@@ -29,4 +29,5 @@ func TestAProbeSeesAcrossTheWraparound(t *testing.T) {
 	for xid, want := range map[uint32]bool{1<<32 - 3: true, 1<<32 - 2: false, 9: true, 10: false} {
 		must.Equal(t, "whether it is seen", p.Sees(xid), want)
 	}
+	must.Equal(t, "the oldest that is not", p.OldestUnseen(), 1<<32-2)
 }
