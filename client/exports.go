@@ -92,7 +92,7 @@ func verifiedQuery(sha256 string) string {
 	return "sha256=" + url.QueryEscape(sha256)
 }
 
-// EndExportByURL ends an export by the right of its signed [Export.URL], which stays valid when the client's key is rotated.
+// EndExportByURL ends an export by the right of its signed [Export.URL], which may have been given to another key than the client's.
 // With a SHA-256 it does as [Client.FinishExport], and with none as [Client.DeleteExport].
 func (c *Client) EndExportByURL(ctx context.Context, signedURL, sha256 string) error {
 	if sha256 != "" {
@@ -124,7 +124,7 @@ func (c *Client) ConfirmProgress(ctx context.Context, id string, offset int64) e
 	return c.ConfirmProgressOf(ctx, Export{ID: id}, offset)
 }
 
-// ConfirmProgressOf is [Client.ConfirmProgress], and goes on working by the export's URL once the client's key has been rotated.
+// ConfirmProgressOf is [Client.ConfirmProgress], and tries the export's URL if the client's key is refused.
 func (c *Client) ConfirmProgressOf(ctx context.Context, export Export, offset int64) error {
 	confirm := call{method: http.MethodPost, path: exportPath(export.ID) + "/progress", body: fmt.Appendf(nil, `{"offset":%d}`, offset), ofDownload: true}
 	_, err := c.byKeyOrURL(ctx, confirm, export.URL, "/progress")

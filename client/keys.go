@@ -65,7 +65,7 @@ func (c *Client) ChangeKeyIfMatch(ctx context.Context, name, etag string, change
 	return exchange[Key](ctx, c, call{method: http.MethodPatch, path: keyPath(name), effect: idempotent, admin: true, ifMatch: tag}, change)
 }
 
-// RotateKey gives an API key a new secret, and returns the key with it. Its earlier secrets work for at most overlap, and its exports run on.
+// RotateKey gives an API key a new secret, and returns the key with it. Its earlier secrets work for at most overlap, and so do the URLs and S3 credentials that were given to them.
 // It returns the key with a [PendingError] too.
 func (c *Client) RotateKey(ctx context.Context, name string, overlap time.Duration) (Key, error) {
 	return exchange[Key](ctx, c, call{method: http.MethodPost, path: keyPath(name) + "/rotate", effect: idempotent, admin: true}, Rotation{overlap.Seconds()})

@@ -13,3 +13,5 @@ An export that is still preparing has no URL. A pull then has nothing valid to s
 **Test.** `e2e.TestDownloadsOutlastTheRotationOfTheirKey`.
 
 **Cost.** Two more routes.
+
+**Later.** A URL now [ends with its secret](rotation-keeps-urls.md), so a pull stops with that, and goes on when it is run with the next.

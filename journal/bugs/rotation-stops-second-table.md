@@ -11,3 +11,5 @@
 **Test.** `e2e.TestATableThatWaitsForItsTurnOutlastsTheRotationOfItsKey`.
 
 An export that is still preparing when the old secret ends has no URL yet. That pull holds no right any more, so it must stop.
+
+**Later.** A URL now [ends with its secret](rotation-keeps-urls.md), so a pull stops with that, and goes on when it is run with the next.

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -106,6 +107,27 @@ func (k *Key) SecretMayEndBy(now base.Time, walls WallClocks, after time.Duratio
 			return left <= 0 || !walls.Passed().Add(after).Before(s.ExpiresAt)
 		}
 	})
+}
+
+// SecretID tells a secret from all others, and is no help in finding it. Zero is none.
+type SecretID uint64
+
+// SecretIDsSince is the version from which a download URL, or an export's S3 credentials, work only while the secret does to which they were given.
+const SecretIDsSince base.Version = 7
+
+// SecretID returns the id of the secret by which a [View] found a key.
+func (k *Key) SecretID() SecretID { return secretID(k.Hash) }
+
+func secretID(hash [32]byte) SecretID { return SecretID(binary.BigEndian.Uint64(hash[:])) }
+
+// KeyOpenedBy is [View.Key] for a secret's id.
+func (v *View) KeyOpenedBy(id SecretID) *Key {
+	for hash, k := range v.keys {
+		if secretID(hash) == id {
+			return k
+		}
+	}
+	return nil
 }
 
 // bySecret indexes the keys that have not expired. An old secret finds a copy of its key that has its own hash, so that looking that up again shows when it has ended.

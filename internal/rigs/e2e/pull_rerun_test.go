@@ -4,11 +4,10 @@ import (
 	"bytes"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -71,6 +70,7 @@ func TestOnlyACommandThatSucceedsMakesADeliveryVerified(t *testing.T) {
 	}
 }
 
+// They do so only by the URLs that the next secret is given.
 func TestDownloadsOutlastTheRotationOfTheirKey(t *testing.T) {
 	t.Parallel()
 	f, ctx := newPullFixture(t, smallParts), t.Context()
@@ -83,7 +83,10 @@ func TestDownloadsOutlastTheRotationOfTheirKey(t *testing.T) {
 		return e
 	}
 	text, parquet, _ := export("ndjson"), export("parquet"), export("csv.zst")
-	must.Get(f.client.RotateKey(ctx, "acme", 0))
+	next := must.Get(client.New(client.Config{URLs: f.cluster.URLs(), Key: must.Get(f.client.RotateKey(ctx, "acme", 0)).Key}))
+	defer next.Close()
+	newCaller(t, f.cluster).get(text.URL).is(403)
+	text, parquet = must.Get(next.Export(ctx, text.ID)), must.Get(next.Export(ctx, parquet.ID))
 
 	var got bytes.Buffer
 	noError(t, partner.Download(ctx, text, &got, client.DownloadOptions{}))
@@ -99,39 +102,44 @@ func TestDownloadsOutlastTheRotationOfTheirKey(t *testing.T) {
 	c.get(strings.Replace(text.URL, text.ID, parquet.ID, 1) + "/pieces").is(403)
 }
 
-func TestATableThatWaitsForItsTurnOutlastsTheRotationOfItsKey(t *testing.T) {
+func TestAPullStopsWithItsSecretAndGoesOnWithTheNext(t *testing.T) {
 	t.Parallel()
 	f, ctx := newPullFixture(t, smallParts), t.Context()
 	mustRun(t, f.shell(t, t.TempDir(), "printf 'id\\n1\\n' > in.csv; tidemark load other in.csv --create --key id"))
 	key := must.Get(f.client.CreateKey(ctx, client.Key{Name: "acme", Role: "partner", Tables: []string{"ledger", "other"}, MaxExports: 2}))
-	var manifests manifestCounter
-	partner := must.Get(client.New(client.Config{URLs: f.cluster.URLs(), Key: key.Key, Transport: &manifests}))
-	defer partner.Close()
-	rotate := sync.OnceFunc(func() { // during the first table's download
-		for began := time.Now(); manifests.Load() < 2 && time.Since(began) < time.Minute; {
-			time.Sleep(10 * time.Millisecond)
+	secret := key.Key
+	for format, container := range map[string]pull.Container{"ndjson": pull.Plain, "parquet": pull.Parts} {
+		dir := t.TempDir() + "/"
+		run := func(first func()) error {
+			partner := must.Get(client.New(client.Config{URLs: f.cluster.URLs(), Key: secret, Transport: beforeDownloads(sync.OnceFunc(first))}))
+			defer partner.Close()
+			var jobs []pull.Job
+			for _, table := range key.Tables {
+				jobs = append(jobs, pull.Job{
+					Client: partner, Request: client.ExportRequest{Table: table, Format: format}, Container: container, Parallel: 1,
+					Notify: func(message string) { t.Log(message) }, Progress: func(int64, int64) {},
+				})
+			}
+			_, err := pull.ToFolder(ctx, dir, jobs)
+			return err
 		}
-		must.Get(f.client.RotateKey(ctx, "acme", 0))
-	})
-	var jobs []pull.Job
-	for _, table := range key.Tables {
-		jobs = append(jobs, pull.Job{
-			Client: partner, Request: client.ExportRequest{Table: table, Format: "parquet"}, Container: pull.Parts, Parallel: 1,
-			Notify: func(message string) { t.Error(message) }, Progress: func(int64, int64) { rotate() },
-		})
+		err := run(func() { secret = must.Get(f.client.RotateKey(ctx, "acme", 0)).Key })
+		if code := client.CodeOf(err); code != client.Unauthorized && code != client.Forbidden {
+			t.Fatalf("with the old secret, the pull of %s gave %v", format, err)
+		}
+		noError(t, run(func() {}))
 	}
-	_, err := pull.ToFolder(ctx, t.TempDir()+"/", jobs)
-	noError(t, err)
-	mustRun(t, f.shell(t, t.TempDir(), `test "$(tidemark deliveries --json | grep -o '"verified": *true' | wc -l)" -eq 2`))
+	deliveries := must.Get(f.client.Deliveries(ctx, client.DeliveryFilter{Owner: "acme"}))
+	unverified := slices.ContainsFunc(deliveries, func(d client.Delivery) bool { return !d.Verified })
+	must.Equal(t, "the exports that were made, and whether any is unverified", []any{len(deliveries), unverified}, []any{4, false})
 }
 
-// manifestCounter is a transport that counts the manifests that it has brought.
-type manifestCounter struct{ atomic.Int32 }
+// beforeDownloads is a transport that calls itself before each request to a download URL.
+type beforeDownloads func()
 
-func (m *manifestCounter) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := http.DefaultTransport.RoundTrip(request)
-	if err == nil && response.StatusCode == http.StatusOK && strings.HasSuffix(request.URL.Path, "/manifest") {
-		m.Add(1)
+func (call beforeDownloads) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasPrefix(request.URL.Path, "/download/") {
+		call()
 	}
-	return response, err
+	return http.DefaultTransport.RoundTrip(request)
 }

@@ -2,16 +2,17 @@ package whole
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
-	"io"
-	"sync"
+	"net/http"
+	"path"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
-	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
 
 func bankIs(op client.Operator, value string) []client.Condition {
@@ -132,24 +133,58 @@ func TestARotatedKeyKeepsItsExportsAndItsOldSecretForTheOverlap(t *testing.T) {
 	})
 }
 
-func TestAPullEndsItsExportThoughItsKeyWasRotatedMeanwhile(t *testing.T) {
+// urlStatuses counts the answers of all nodes to the URL of an export, or of a part.
+func (b *books) urlStatuses(url string) map[int]int {
+	counts := map[int]int{}
+	for _, m := range b.Machines() {
+		resp := b.openURL(m, url)
+		_ = resp.Body.Close()
+		counts[resp.StatusCode]++
+	}
+	return counts
+}
+
+func (b *books) openURL(m *Machine, url string) *http.Response {
+	_, path, _ := strings.Cut(url, "/download/")
+	req := must.Get(http.NewRequestWithContext(context.Background(), http.MethodGet, m.URL()+"/download/"+path, nil))
+	return must.Get((&http.Transport{DialContext: b.outside.dial, DisableKeepAlives: true, DisableCompression: true}).RoundTrip(req))
+}
+
+func TestASecretThatHasEndedOpensNoURLAndNoBucket(t *testing.T) {
 	Run(t, Options{Seed: 1, Storage: 3}, func(c *Cluster) {
 		ctx, b := context.Background(), c.newBooks()
-		rotate := sync.OnceFunc(func() { must.Get(b.admin.RotateKey(ctx, "acme", 0)) })
-		job := pull.Job{
-			Client: b.partner, Request: client.ExportRequest{Table: "a", Format: "ndjson"}, Container: pull.Plain,
-			Notify: func(note string) { t.Errorf("the pull said %q", note) },
-			Progress: func(done, _ int64) {
-				if done > 0 {
-					rotate()
+		text := must.Get(b.partner.CreateExport(ctx, client.ExportRequest{Table: "a"}))
+		bucket := b.exportParts("b")
+		id := path.Dir(path.Dir(bucket.Prefix))
+		// given takes all that a secret is given, and returns a check of what that gets.
+		given := func(to *client.Client) func(what string, status int) {
+			parquet := must.Get(to.Export(ctx, id))
+			urls := []string{must.Get(to.Export(ctx, text.ID)).URL, parquet.URL, must.Get(to.PartsPage(ctx, id, "")).Parts[0].URL}
+			listing := b.openURL(c.Storage[0], parquet.URL)
+			defer listing.Body.Close()
+			var page client.PartsPage
+			c.check(json.NewDecoder(listing.Body).Decode(&page))
+			return func(what string, status int) {
+				for _, url := range append(urls, page.Parts[0].URL) {
+					must.Equal(t, "a URL of "+what, b.urlStatuses(url), map[int]int{status: 3})
 				}
-			},
+				must.Equal(t, "the S3 credentials of "+what, b.statuses(inParts{*parquet.S3, bucket.targets}), map[int]int{status: 9})
+			}
 		}
-		result := must.Get(job.ToWriter(ctx, io.Discard))
-		e := must.Get(b.admin.Export(ctx, result.ExportID))
-		must.Equal(t, "the export", []string{e.State, e.SHA256}, []string{"released", result.SHA256})
-		_, err := b.partner.Export(ctx, e.ID)
-		must.Equal(t, "what the pull's key gets", client.CodeOf(err), base.Unauthorized)
+		carol := c.connect(must.Get(b.admin.CreateKey(ctx, client.Key{Name: "carol", Role: "admin"})).Key)
+		defer carol.Close()
+		next := c.connect(must.Get(b.admin.RotateKey(ctx, "acme", 20*time.Second)).Key)
+		defer next.Close()
+		old, present, admins := given(b.partner), given(next), given(carol)
+		old("a secret in its overlap", 200)
+		time.Sleep(21 * time.Second)
+		old("a secret whose overlap is over", 403)
+		admins("an admin", 200)
+		c.check(b.admin.DeleteKey(ctx, "carol"))
+		admins("an admin who has been deleted", 403)
+		present("the present secret", 200)
+		must.Get(b.admin.RotateKey(ctx, "acme", 0))
+		present("a secret that was replaced at once", 403)
 		b.end()
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"path"
 	"strings"
 	"sync"
 	"testing"
@@ -66,7 +67,7 @@ func TestS3CredentialsOpenOneExportUntilItOrItsRightEnds(t *testing.T) {
 		borrowed.SecretAccessKey = first.SecretAccessKey
 		want("another export's secret", borrowed, 403)
 		_, all := b.getS3(first.S3Access, "")
-		must.Equal(t, "the keys in the whole bucket", []int{strings.Count(all, "<Key>"), strings.Count(all, "<Key>"+first.AccessKeyID)}, []int{2, 2})
+		must.Equal(t, "the keys in the whole bucket", []int{strings.Count(all, "<Key>"), strings.Count(all, "<Key>"+path.Dir(path.Dir(first.Prefix)))}, []int{2, 2})
 
 		must.Get(b.admin.ChangeKey(ctx, "acme", client.KeyChange{Grants: []client.Grant{{Table: "a", Columns: []string{"id", "memo"}, Where: bankIs("=", "7")}}}))
 		want("after its grant is narrowed", first, 410)

@@ -41,24 +41,34 @@ func (s *server) authorize(c *call, roles []meta.Role) (err error) {
 	}
 	var scratch [64]byte
 	hash := sha256.Sum256(append(scratch[:0], secret...))
-	key := c.view.Key(hash)
-	if key == nil || s.Cluster.MayHaveExpired(key) {
-		if err := s.refresh(c); err != nil {
-			return err
-		}
-		key = c.view.Key(hash)
-		if key == nil {
-			return errNoKey
-		}
-		if s.Cluster.MayHaveExpired(key) {
-			return base.Errorf(base.Unavailable, "the secret of key %q may have ended, and the cluster has yet to settle that: ask again", key.Name)
-		}
+	key, err := s.liveKey(c, func(v *meta.View) *meta.Key { return v.Key(hash) })
+	if err != nil {
+		return err
+	}
+	if key == nil {
+		return errNoKey
 	}
 	if !slices.Contains(roles, key.Role) {
 		return base.Errorf(base.Forbidden, "the key %q has the role %s, which may not make this call", key.Name, key.Role)
 	}
 	c.key = key
 	return nil
+}
+
+// liveKey finds a key by one of its secrets, or returns nil if that has ended. It refreshes the call's view before it believes so.
+func (s *server) liveKey(c *call, find func(*meta.View) *meta.Key) (*meta.Key, error) {
+	key := find(c.view)
+	if key != nil && !s.Cluster.MayHaveExpired(key) {
+		return key, nil
+	}
+	if err := s.refresh(c); err != nil {
+		return nil, err
+	}
+	key = find(c.view)
+	if key != nil && s.Cluster.MayHaveExpired(key) {
+		return nil, base.Errorf(base.Unavailable, "the secret of key %q may have ended, and the cluster has yet to settle that: ask again", key.Name)
+	}
+	return key, nil
 }
 
 // standing returns an error unless a key that was authorized earlier is known to exist still. A nil key passes.
@@ -94,16 +104,16 @@ func (s *server) stillHas(c *call, table base.TableID) error {
 // revoked reports whether a key that was authorized earlier is known to have been deleted.
 func (s *server) revoked(key *meta.Key) bool { return errors.Is(s.standing(key), errNoKey) }
 
-// untilRevoked returns a context for long work, which ends soon after the caller's key is deleted.
-func (s *server) untilRevoked(c *call) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(c.ctx())
+// untilRevoked returns a context for a request's long work. It ends with the request, or soon after the secret by which a key was found.
+func (s *server) untilRevoked(request context.Context, key *meta.Key) context.Context {
+	ctx, cancel := context.WithCancelCause(request)
 	go func() {
-		defer cancel()
-		for wait.For(ctx, revokedEvery) == nil && !s.revoked(c.key) {
+		defer cancel(errNoKey)
+		for wait.For(ctx, revokedEvery) == nil && !s.revoked(key) {
 			continue
 		}
 	}()
-	return ctx, cancel
+	return ctx
 }
 
 // refresh gives the call a view that shows every change made before now. If it fails, the call keeps the view that it had.

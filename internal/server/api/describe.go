@@ -56,7 +56,7 @@ func (s *server) describeInFull(c *call, e *meta.Export, usage *meta.Usage) clie
 	if e.Ended != "" {
 		return described
 	}
-	described.S3 = s.s3Access(c.view, e)
+	described.S3 = s.s3Access(c, e)
 	described.Schema = schemaOf(c.view, e)
 	if e.Sized() {
 		described.SliceID = s.signer.SliceID(e)
@@ -99,7 +99,7 @@ func (s *server) describeExport(c *call, e *meta.Export, usage *meta.Usage) clie
 		Since: e.Since.Snapshot, SinceTS: e.Since.TS, Source: describePosition(e.Source),
 	}
 	if e.Sized() {
-		d.Rows, d.Bytes, d.Checksum, d.URLs = e.Rows, e.Size.Bytes, checksumText(e.Size), s.downloadURLs(c.view, e)
+		d.Rows, d.Bytes, d.Checksum, d.URLs = e.Rows, e.Size.Bytes, checksumText(e.Size), s.downloadURLs(c, e)
 		d.URL, d.Parts, d.TextBytes = d.URLs[0], e.Parts, e.TextBytes
 	}
 	if e.Ended != "" {

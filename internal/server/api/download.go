@@ -28,22 +28,6 @@ type selection struct {
 	pageBytes  int64 // if not zero, end is yet to be found
 }
 
-// signedExport returns the export that a download URL opens. Its route has checked the signature.
-func (s *server) signedExport(c *call) (e meta.Export, err error) {
-	if c.view, err = s.Cluster.View(); err != nil {
-		return e, err
-	}
-	return s.findExport(c, meta.ExportID(c.r.PathValue("id")))
-}
-
-// signedFile also opens that export's file, which fails if the export has ended.
-func (s *server) signedFile(c *call) (e meta.Export, file *export.File, err error) {
-	if e, err = s.signedExport(c); err == nil {
-		file, err = s.open(&e)
-	}
-	return e, file, err
-}
-
 func (s *server) deleteByURL(c *call) error {
 	e, err := s.signedExport(c)
 	if err != nil {

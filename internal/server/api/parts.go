@@ -90,7 +90,7 @@ func (s *server) replyParts(c *call, e *meta.Export, file *export.File) error {
 
 func (s *server) describePart(c *call, e *meta.Export, file *export.File, p export.ListedPart) (d client.Part, err error) {
 	d = client.Part{Name: e.PartName(p.Number), Rows: p.Totals.Rows, Bytes: p.Bytes, Offset: p.Offset, SHA256: hex.EncodeToString(p.SHA256[:])}
-	d.URL = cmp.Or(p.Home.PartnerURL(), partnerURL(c.view, s.Cluster.Self())) + s.signer.PathOf(e.ID, d.Name)
+	d.URL = cmp.Or(p.Home.PartnerURL(), partnerURL(c.view, s.Cluster.Self())) + s.signer.PathOf(e.ID, c.holder(), d.Name)
 	if d.Rows == 0 {
 		return d, nil
 	}

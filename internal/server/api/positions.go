@@ -72,7 +72,7 @@ func (s *server) listPieces(c *call) error {
 	return replyList(s, c, "pieces", list)
 }
 
-// ownOrSignedExport is for the calls that a download makes as it goes. The export's own URL allows those too, so that they outlast a rotation of its key.
+// ownOrSignedExport is for the calls that a download makes as it goes. The export's own URL allows those too.
 func (s *server) ownOrSignedExport(c *call) (meta.Export, error) {
 	if c.key != nil {
 		return s.ownExport(c)

@@ -27,10 +27,10 @@ const (
 
 type route struct {
 	pattern  string
-	roles    []meta.Role               // whose keys may call it; nil if it takes no key
-	bySecret bool                      // proof of the cluster's secret does in place of a key, and the call must work without the meta group
-	signed   bool                      // its path must carry an export's signature
-	opens    func(*http.Request) error // if set, it checks another kind of signature than that in the path
+	roles    []meta.Role       // whose keys may call it; nil if it takes no key
+	bySecret bool              // proof of the cluster's secret does in place of a key, and the call must work without the meta group
+	signed   bool              // its path must carry an export's signature
+	opens    func(*call) error // if set, it checks another kind of signature than that in the path
 	handle   func(*call) error
 	download bool                // it may last for hours, so it has a limit of its own
 	hot      bool                // its answers leave out the time, unless they are errors

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export"
 	"github.com/quarrytide/tidemark/internal/server/s3"
+	"github.com/quarrytide/tidemark/internal/server/signing"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -49,9 +50,9 @@ func (s *server) s3Handler() http.HandlerFunc {
 	}
 }
 
-// checkS3Signature gives the request the path value "id", as a download URL has it. An export's id is its access key's.
-func (s *server) checkS3Signature(r *http.Request) error {
-	signature, err := s3.ReadSignature(r, s.Clock.Wall())
+// checkS3Signature gives the request the path value "id", as a download URL has it.
+func (s *server) checkS3Signature(c *call) error {
+	signature, err := s3.ReadSignature(c.r, s.Clock.Wall())
 	if err != nil {
 		return err
 	}
@@ -59,8 +60,10 @@ func (s *server) checkS3Signature(r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	r.SetPathValue("id", signature.AccessKeyID)
-	return signature.Check(s.signer.S3Secrets(meta.ExportID(signature.AccessKeyID)), publicURLs(view, s.Cluster.Self()))
+	id, holder := signing.ParseS3AccessKey(signature.AccessKeyID)
+	c.r.SetPathValue("id", string(id))
+	c.signedFor = holder
+	return signature.Check(s.signer.S3Secrets(id, holder), publicURLs(view, s.Cluster.Self()))
 }
 
 // publicURLs returns those of all nodes, since a load balancer sends a failed node's requests to another. The node's own is first.
@@ -85,14 +88,14 @@ func s3Folder(e *meta.Export) string { return string(e.ID) + "/" }
 func s3Prefix(e *meta.Export) string { return s3Folder(e) + e.TableName + "/" }
 
 // s3Access returns nil unless the export is of Parquet parts, and all have been made.
-func (s *server) s3Access(v *meta.View, e *meta.Export) *client.S3Access {
+func (s *server) s3Access(c *call, e *meta.Export) *client.S3Access {
 	if !e.Encoder.IsParquet() || !e.Sized() {
 		return nil
 	}
-	endpoints := s.downloadRoots(v, e)
+	endpoints := s.downloadRoots(c.view, e)
 	return &client.S3Access{
 		Endpoint: endpoints[0], Endpoints: endpoints, Region: s3.Region, Bucket: s3.Bucket, Prefix: s3Prefix(e),
-		AccessKeyID: string(e.ID), SecretAccessKey: s.signer.S3Secrets(e.ID)[0],
+		AccessKeyID: signing.S3AccessKey(e.ID, c.holder()), SecretAccessKey: s.signer.S3Secrets(e.ID, c.holder())[0],
 	}
 }
 

@@ -91,6 +91,8 @@ type call struct {
 	view   *meta.View
 	key    *meta.Key
 	change change // only if the method is not GET
+	// signedFor is the secret to which the call's URL or S3 credentials were given, if they name one.
+	signedFor meta.SecretID
 	// usesExport is as in [route.usesExport].
 	usesExport bool
 	// retries says that [server.onCurrentTables] refreshes the view. Nothing else may, or [server.stillHas] would miss what had changed in the tables found so far.
@@ -213,13 +215,15 @@ func (s *server) serve(c *call, route *route) (err error) {
 			return err
 		}
 	case route.opens != nil:
-		if err := route.opens(c.r); err != nil {
+		if err := route.opens(c); err != nil {
 			return err
 		}
 	case route.signed:
-		if !s.signer.Opens(c.r) {
+		holder, ok := s.signer.Opens(c.r)
+		if !ok {
 			return signing.ErrAlteredURL
 		}
+		c.signedFor = holder
 	default:
 		return route.handle(c)
 	}

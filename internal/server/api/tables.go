@@ -145,9 +145,7 @@ func (s *server) split(c *call, table string, at []json.RawMessage) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	ctx, cancel := s.untilRevoked(c)
-	defer cancel()
-	return s.Cluster.SplitTable(ctx, keys)
+	return s.Cluster.SplitTable(s.untilRevoked(c.ctx(), c.key), keys)
 }
 
 // nodeURL returns a node's own URL, or "" if the view does not have that node.

@@ -8,8 +8,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 )
 
-func (s *server) downloadURLs(v *meta.View, e *meta.Export) []string {
-	urls, path := s.downloadRoots(v, e), s.signer.DownloadPath(e)
+func (s *server) downloadURLs(c *call, e *meta.Export) []string {
+	urls, path := s.downloadRoots(c.view, e), s.signer.DownloadPath(e, c.holder())
 	for i := range urls {
 		urls[i] += path
 	}

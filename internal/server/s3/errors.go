@@ -32,6 +32,7 @@ var (
 // kinds translates the cluster's own errors. None becomes a 404, which tools take for an empty folder.
 var kinds = map[base.Code]kind{
 	base.BadRequest:      invalidArgument,
+	base.Forbidden:       accessDenied,
 	base.ExportNotFound:  {http.StatusForbidden, "InvalidAccessKeyId"},
 	base.SnapshotExpired: {http.StatusGone, "SnapshotExpired"},
 	base.Busy:            {http.StatusServiceUnavailable, "SlowDown"},

@@ -99,13 +99,19 @@ func FileName(e *meta.Export) string {
 }
 
 // signature covers the file name too, so that no part of a URL can be changed.
-func (s Signer) signature(id meta.ExportID, name string) string {
-	return hex.EncodeToString(mac(s.urlKey, id, []byte(name)))
+func (s Signer) signature(id meta.ExportID, holder meta.SecretID, name string) string {
+	return withHolder(hex.EncodeToString(mac(keyFor(s.urlKey, holder), id, []byte(name))), holder)
 }
 
-// Opens reports whether a request for a download URL bears the right signature.
-func (s Signer) Opens(r *http.Request) bool {
-	return sameSecret(r.PathValue("signature"), s.signature(meta.ExportID(r.PathValue("id")), r.PathValue("name"))) || s.other != nil && s.other.Opens(r)
+// Opens reports whether a request for a download URL bears the right signature, and to which secret that URL was given.
+func (s Signer) Opens(r *http.Request) (holder meta.SecretID, ok bool) {
+	given := r.PathValue("signature")
+	_, holder = cutHolder(given)
+	ok = sameSecret(given, s.signature(meta.ExportID(r.PathValue("id")), holder, r.PathValue("name")))
+	if !ok && s.other != nil {
+		return s.other.Opens(r)
+	}
+	return holder, ok
 }
 
 // ProvesInit reports whether a bearer token shows that the caller knows the cluster's secret.
@@ -113,12 +119,14 @@ func (s Signer) ProvesInit(bearer string) bool {
 	return sameSecret(bearer, s.initProof) || s.other != nil && s.other.ProvesInit(bearer)
 }
 
-// DownloadPath returns the signed path of an export's download URL.
-func (s Signer) DownloadPath(e *meta.Export) string { return s.PathOf(e.ID, FileName(e)) }
+// DownloadPath returns the signed path of an export's download URL, for the holder of a secret.
+func (s Signer) DownloadPath(e *meta.Export, holder meta.SecretID) string {
+	return s.PathOf(e.ID, holder, FileName(e))
+}
 
-// PathOf returns the signed path of one of an export's files.
-func (s Signer) PathOf(id meta.ExportID, name string) string {
-	return DownloadPrefix + url.PathEscape(string(id)) + "/" + s.signature(id, name) + "/" + url.PathEscape(name)
+// PathOf is [Signer.DownloadPath] for one of an export's files.
+func (s Signer) PathOf(id meta.ExportID, holder meta.SecretID, name string) string {
+	return DownloadPrefix + url.PathEscape(string(id)) + "/" + s.signature(id, holder, name) + "/" + url.PathEscape(name)
 }
 
 // A resume token is these fields in unpadded URL-safe base64, with numbers as big-endian 64-bit words:

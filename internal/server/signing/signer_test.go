@@ -31,7 +31,7 @@ func TestGoldenTokenAndURL(t *testing.T) {
 	if got, err := s.ParseToken(goldenExport, goldenToken); err != nil || fmt.Sprint(got) != fmt.Sprint(goldenPosition) {
 		t.Errorf("the token reads as %v, %v", got, err)
 	}
-	if got := s.DownloadPath(goldenExport); got != goldenPath {
+	if got := s.DownloadPath(goldenExport, 0); got != goldenPath {
 		t.Errorf("the path is %s", got)
 	}
 }
@@ -44,13 +44,35 @@ func TestWhatAnotherSecretSignedHoldsOnlyWhileThatIsAccepted(t *testing.T) {
 	next := New([]byte("the next secret"))
 	for want, s := range map[bool]Signer{true: next.Accepting(testSecret), false: next.Accepting(nil)} {
 		_, err := s.ParseToken(goldenExport, goldenToken)
-		if got := [3]bool{s.Opens(r), err == nil, s.ProvesInit(InitProof(testSecret))}; got != [3]bool{want, want, want} {
+		_, opens := s.Opens(r)
+		if got := [3]bool{opens, err == nil, s.ProvesInit(InitProof(testSecret))}; got != [3]bool{want, want, want} {
 			t.Errorf("the URL, the token and the proof hold: %v, want %v", got, want)
 		}
-		if s.DownloadPath(goldenExport) != next.DownloadPath(goldenExport) || s.ProvesInit(InitProof(nil)) {
+		if s.DownloadPath(goldenExport, 0) != next.DownloadPath(goldenExport, 0) || s.ProvesInit(InitProof(nil)) {
 			t.Error("it signs with another secret, or accepts an empty one")
 		}
 	}
+}
+
+func FuzzAURLKeepsItsHolder(f *testing.F) {
+	s := New(testSecret)
+	given := strings.Split(s.PathOf("abc123", 0xab, "t.csv"), "/")[3]
+	bare, _, _ := strings.Cut(given, holderMark)
+	for _, signature := range []string{given, bare, bare + "-", bare + "-0", bare + "-0ab", bare + "-AB", bare + "-ac", given + "-ab"} {
+		f.Add(signature)
+	}
+	f.Fuzz(func(t *testing.T, signature string) {
+		r := new(http.Request)
+		r.SetPathValue("id", "abc123")
+		r.SetPathValue("signature", signature)
+		r.SetPathValue("name", "t.csv")
+		if holder, ok := s.Opens(r); ok != (signature == given) || ok && holder != 0xab {
+			t.Errorf("%q opens: %v, for the holder %x", signature, ok, holder)
+		}
+		if id, holder := ParseS3AccessKey(signature); S3AccessKey(id, holder) != signature {
+			t.Errorf("as an access key, %q reads as %q and %x", signature, id, holder)
+		}
+	})
 }
 
 func FuzzTokenIsUnforgeable(f *testing.F) {

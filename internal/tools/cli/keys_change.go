@@ -157,7 +157,10 @@ func newKeysRotateCommand(flags *clientFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "rotate NAME",
 		Short:   "Give a key a new secret and print it, this once",
-		Long:    `Rotate prints a key's new secret. The key keeps its settings, and its exports run on.`,
+		Long:    `Rotate prints a key's new secret. The key keeps its settings and its exports.
+
+The URLs and S3 credentials that were given to the old secret stop working with it.
+A pull that has the old secret goes on when it is run again with the new one.`,
 		Example: `  tidemark keys rotate acme --overlap 72h`,
 		Args:    exactArgs("NAME"),
 		RunE: flags.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
