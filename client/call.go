@@ -71,6 +71,7 @@ type call struct {
 	admin          bool          // it changes the catalog or the membership, so it gets an idempotency key of its own
 	ifMatch        string        // the etag of what it deletes, if it has one
 	async          bool          // it creates exports, and can wait while they are preparing
+	forBackup      bool          // see [ExportRequest]
 	held           time.Duration // for so long, the node may wait for a better answer
 	ofDownload     bool          // it is quick, and may take one of the many connections that a download has left idle
 	rescue         bool          // a node that cannot serve may still answer it
@@ -320,6 +321,9 @@ func (c *Client) request(ctx context.Context, n *node, call *call) *http.Request
 	}
 	if call.ifMatch != "" {
 		req.Header["If-Match"] = []string{call.ifMatch}
+	}
+	if call.forBackup {
+		req.Header[base.BackupHeader] = []string{"true"}
 	}
 	if call.async {
 		req.Header["Prefer"] = []string{"respond-async"}

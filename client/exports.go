@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"time"
 
 	"github.com/tidwall/gjson"
 )
@@ -34,7 +33,7 @@ func (c *Client) CreateExportWithKey(ctx context.Context, idempotencyKey string,
 
 // StartExport is [Client.CreateExportWithKey], but returns as soon as the instant is fixed. The export may then be preparing.
 func (c *Client) StartExport(ctx context.Context, idempotencyKey string, req ExportRequest) (Export, error) {
-	return start[Export](ctx, c, "/v1/exports", idempotencyKey, req, req.Wait)
+	return start[Export](ctx, c, "/v1/exports", idempotencyKey, req, req)
 }
 
 // ExportBatch is the body of a request for several exports, and of its answer.
@@ -43,21 +42,21 @@ type ExportBatch[T ExportRequest | Export] struct {
 }
 
 // StartExports is [Client.StartExport] for several tables at one instant. It creates all of the exports or none.
-// The requests must have the same Snapshot, and the first one's Wait applies.
+// The requests must have the same Snapshot, and the first one's Wait and ForBackup apply.
 func (c *Client) StartExports(ctx context.Context, idempotencyKey string, reqs ...ExportRequest) ([]Export, error) {
 	if len(reqs) == 0 {
 		return nil, nil
 	}
-	batch, err := start[ExportBatch[Export]](ctx, c, "/v1/exports/batch", idempotencyKey, ExportBatch[ExportRequest]{reqs}, reqs[0].Wait)
+	batch, err := start[ExportBatch[Export]](ctx, c, "/v1/exports/batch", idempotencyKey, ExportBatch[ExportRequest]{reqs}, reqs[0])
 	return batch.Exports, err
 }
 
-func start[T any](ctx context.Context, c *Client, path, idempotencyKey string, req any, wait time.Duration) (answer T, err error) {
+func start[T any](ctx context.Context, c *Client, path, idempotencyKey string, body any, first ExportRequest) (answer T, err error) {
 	if err := checkIdempotencyKey(idempotencyKey); err != nil {
 		return answer, err
 	}
-	err = c.whenDue(ctx, wait, func() error {
-		answer, err = exchange[T](ctx, c, call{method: http.MethodPost, path: path, effect: idempotent, idempotencyKey: idempotencyKey, async: true}, req)
+	err = c.whenDue(ctx, first.Wait, func() error {
+		answer, err = exchange[T](ctx, c, call{method: http.MethodPost, path: path, effect: idempotent, idempotencyKey: idempotencyKey, async: true, forBackup: first.ForBackup}, body)
 		return err
 	})
 	return answer, err

@@ -62,6 +62,8 @@ type ExportRequest struct {
 	Since string `json:"since,omitempty"`
 	// Wait is how long the client waits for a Snapshot that a schedule has yet to take. One that will never come fails at once.
 	Wait time.Duration `json:"-"`
+	// ForBackup says that a continuous backup asks for this export of its own round, which is then neither audited nor recorded.
+	ForBackup bool `json:"-"`
 	// MaxLateSeconds is how long after its time a schedule may have taken Snapshot or Since. The default is 5. A later one gives [SnapshotLate].
 	MaxLateSeconds *float64 `json:"max_late_s,omitempty"`
 

@@ -20,6 +20,9 @@ const FirstSentHeader = "Tidemark-First-Sent"
 // SettledHeader is "true" on a 413 that is recorded as its transaction's outcome. Any other 413 says nothing of an earlier copy.
 const SettledHeader = "Tidemark-Settled"
 
+// BackupHeader is "true" on a continuous backup's requests for the exports of its rounds.
+const BackupHeader = "Tidemark-Backup"
+
 // SlowHeader is "true" on the answers of a node that is far slower than the others.
 const SlowHeader = "Tidemark-Slow"
 

@@ -17,6 +17,9 @@ import (
 // BackupsSince is the first version that has continuous backups.
 const BackupsSince base.Version = 6
 
+// BorrowingSince is the version from which an export of a round's snapshot leaves a record unless its backup asked for it.
+const BorrowingSince base.Version = 7
+
 const (
 	maxBackups = 256
 	// roundPrefix begins the names of the rounds' snapshots. No user's name has a slash.
@@ -33,6 +36,7 @@ type Backup struct {
 	Round    uint64    // the only one that may take a snapshot
 	Covered  time.Time // the last instant that it has stored, or zero
 	Since    time.Time // when the cluster first heard of it
+	Key      KeyID     `msg:",omitempty" since:"7"` // that last advanced it
 }
 
 // AdvanceBackup moves a backup on to a round, and ends the snapshots of all others but one.
@@ -55,6 +59,15 @@ func RoundName(backup string, round uint64) string {
 
 // IsRound reports whether a snapshot's name is that of a continuous backup's round.
 func IsRound(snapshot string) bool { return strings.HasPrefix(snapshot, roundPrefix) }
+
+// IsBackupsOwn reports whether a continuous backup took an export itself.
+func (e *Export) IsBackupsOwn() bool { return IsRound(e.Snapshot) && !e.Borrowed }
+
+// RunsBackupOf reports whether a key runs the continuous backup to which a snapshot belongs.
+func (c *Catalog) RunsBackupOf(key KeyID, snapshot string) bool {
+	id, _ := roundOf(snapshot)
+	return slices.ContainsFunc(c.Backups, func(b Backup) bool { return b.ID == id && b.Key == key })
+}
 
 // roundOf is the inverse of [RoundName], and ignores what follows the number. The backup is "" for a name of any other form.
 func roundOf(snapshot string) (backup string, round uint64) {

@@ -93,3 +93,16 @@ func TestRoundsHoldUpNoDeletionOfATable(t *testing.T) {
 	r.expect("", deletion)
 	must.Equal(t, "pins and exports", []int{len(r.Catalog.Pins), len(r.Catalog.Exports)}, []int{0, 0})
 }
+
+func TestABorrowedExportOfARoundIsRecorded(t *testing.T) {
+	r := newRig(t)
+	r.takeRound(1, nil)
+	for id, borrowed := range map[ExportID]bool{"own": false, "other": true} {
+		claim := export(id, RoundName("b", 1))
+		claim.Export.Borrowed = borrowed
+		r.expect("", Command{Claim: &claim})
+		r.expect("", end(id))
+		_, recorded := r.Export(id)
+		must.Equal(t, "whether there is a record of "+string(id), recorded, borrowed)
+	}
+}

@@ -260,6 +260,8 @@ type Export struct {
 	Late time.Duration `msg:",omitempty" since:"6"`
 	// Source is set if its table was a source's. TakenAt is then the source's time.
 	Source *base.SourcePosition `msg:",omitempty" since:"6"`
+	// Borrowed says that it is of a round's snapshot, and that the backup did not ask for it.
+	Borrowed bool `msg:",omitempty" since:"7"`
 }
 
 // ExportSpec asks for an export.
@@ -283,4 +285,6 @@ type ExportSpec struct {
 	CountOnly bool `msg:",omitempty"`
 	// MaxLate is the longest delay of a scheduled snapshot that it accepts. Zero means [OnTime].
 	MaxLate time.Duration `msg:",omitempty" since:"6"`
+	// Borrowed is as in [Export].
+	Borrowed bool `msg:",omitempty" since:"7"`
 }

@@ -780,25 +780,43 @@ func (z Backlog) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Backup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
-	o = msgp.AppendString(o, z.ID)
-	// string "Location"
-	o = append(o, 0xa8, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendString(o, z.Location)
-	// string "Interval"
-	o = append(o, 0xa8, 0x49, 0x6e, 0x74, 0x65, 0x72, 0x76, 0x61, 0x6c)
-	o = msgp.AppendDuration(o, z.Interval)
-	// string "Round"
-	o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
-	o = msgp.AppendUint64(o, z.Round)
-	// string "Covered"
-	o = append(o, 0xa7, 0x43, 0x6f, 0x76, 0x65, 0x72, 0x65, 0x64)
-	o = msgp.AppendTime(o, z.Covered)
-	// string "Since"
-	o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
-	o = msgp.AppendTime(o, z.Since)
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Key == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, z.ID)
+		// string "Location"
+		o = append(o, 0xa8, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendString(o, z.Location)
+		// string "Interval"
+		o = append(o, 0xa8, 0x49, 0x6e, 0x74, 0x65, 0x72, 0x76, 0x61, 0x6c)
+		o = msgp.AppendDuration(o, z.Interval)
+		// string "Round"
+		o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+		o = msgp.AppendUint64(o, z.Round)
+		// string "Covered"
+		o = append(o, 0xa7, 0x43, 0x6f, 0x76, 0x65, 0x72, 0x65, 0x64)
+		o = msgp.AppendTime(o, z.Covered)
+		// string "Since"
+		o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+		o = msgp.AppendTime(o, z.Since)
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Key"
+			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
+			o = msgp.AppendUint64(o, uint64(z.Key))
+		}
+	}
 	return
 }
 
@@ -856,6 +874,16 @@ func (z *Backup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Since")
 				return
 			}
+		case "Key":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Key")
+					return
+				}
+				z.Key = KeyID(zb0002)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -870,7 +898,7 @@ func (z *Backup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Backup) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 9 + msgp.StringPrefixSize + len(z.Location) + 9 + msgp.DurationSize + 6 + msgp.Uint64Size + 8 + msgp.TimeSize + 6 + msgp.TimeSize
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 9 + msgp.StringPrefixSize + len(z.Location) + 9 + msgp.DurationSize + 6 + msgp.Uint64Size + 8 + msgp.TimeSize + 6 + msgp.TimeSize + 4 + msgp.Uint64Size
 	return
 }
 
@@ -7891,8 +7919,8 @@ func (z *Expiry) Msgsize() (s int) {
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(37)
-	var zb0001Mask uint64 /* 37 bits */
+	zb0001Len := uint32(38)
+	var zb0001Mask uint64 /* 38 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -7965,6 +7993,10 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Source == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
+	}
+	if z.Borrowed == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -8211,6 +8243,11 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+			// string "Borrowed"
+			o = append(o, 0xa8, 0x42, 0x6f, 0x72, 0x72, 0x6f, 0x77, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Borrowed)
 		}
 	}
 	return
@@ -8574,6 +8611,12 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Borrowed":
+			z.Borrowed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Borrowed")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8610,6 +8653,7 @@ func (z *Export) Msgsize() (s int) {
 	} else {
 		s += z.Source.Msgsize()
 	}
+	s += 9 + msgp.BoolSize
 	return
 }
 
@@ -8855,8 +8899,8 @@ func (z *ExportProgress) Msgsize() (s int) {
 func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Since == "" {
 		zb0001Len--
@@ -8873,6 +8917,10 @@ func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.MaxLate == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.Borrowed == false {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -8950,6 +8998,11 @@ func (z *ExportSpec) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "MaxLate"
 			o = append(o, 0xa7, 0x4d, 0x61, 0x78, 0x4c, 0x61, 0x74, 0x65)
 			o = msgp.AppendDuration(o, z.MaxLate)
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "Borrowed"
+			o = append(o, 0xa8, 0x42, 0x6f, 0x72, 0x72, 0x6f, 0x77, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Borrowed)
 		}
 	}
 	return
@@ -9077,6 +9130,12 @@ func (z *ExportSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MaxLate")
 				return
 			}
+		case "Borrowed":
+			z.Borrowed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Borrowed")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9091,7 +9150,7 @@ func (z *ExportSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExportSpec) Msgsize() (s int) {
-	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + z.Format.Msgsize() + 8 + z.Encoder.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 6 + msgp.StringPrefixSize + len(z.Since) + 6 + z.Slice.Msgsize() + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 4 + z.Via.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Repeat) + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.DurationSize
+	s = 3 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 6 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Table) + 7 + z.Format.Msgsize() + 8 + z.Encoder.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 6 + msgp.StringPrefixSize + len(z.Since) + 6 + z.Slice.Msgsize() + 6 + msgp.DurationSize + 5 + msgp.DurationSize + 7 + msgp.Int64Size + 4 + z.Via.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Repeat) + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.DurationSize + 9 + msgp.BoolSize
 	return
 }
 
@@ -17643,6 +17702,34 @@ func (z *Schedule) Msgsize() (s int) {
 	} else {
 		s += msgp.TimeSize
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SecretID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SecretID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = SecretID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SecretID) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 

@@ -169,7 +169,7 @@ func (m *Machine) createExport(c Claim, spec *ExportSpec, ts base.Timestamp, nam
 		Table: table, TableName: spec.Table, Format: spec.Format, Encoder: spec.Encoder, TS: ts, TakenAt: c.TakenAt,
 		Via: spec.Via, Created: m.Now, Deadline: m.Now.Add(spec.Lease), ExpiresAt: c.WallTime.Add(spec.Lease), Leeway: c.Leeway,
 		Expiries: m.walls.expiries(c.WallTime, c.Leeway, spec.Lease),
-		Idle:     spec.Idle, Budget: spec.Budget, Needs: base.TableSpan(table).Start,
+		Idle:     spec.Idle, Budget: spec.Budget, Needs: base.TableSpan(table).Start, Borrowed: spec.Borrowed,
 	}
 	if spec.CountOnly {
 		e.Rows = m.Catalog.Pinned(ts, table).Totals.Rows
@@ -277,7 +277,7 @@ func (m *Machine) endExports(reason base.EndReason, match func(Export) bool) {
 			continue
 		}
 		e.Ended = reason
-		if !IsRound(e.Snapshot) {
+		if !e.IsBackupsOwn() {
 			m.recordEnded(&e)
 			recorded = append(recorded, e)
 		}

@@ -91,5 +91,5 @@ func (s *server) release(c *call, e *meta.Export) error {
 		return c.replyDone(nil)
 	}
 	err = s.Cluster.ReleaseExport(c.ctx(), e.ID, strings.ToLower(sum), verified)
-	return c.replyDone(s.auditChange(c, !meta.IsRound(e.Snapshot), err, "export deleted", "export", e.ID))
+	return c.replyDone(s.auditChange(c, !e.IsBackupsOwn(), err, "export deleted", "export", e.ID))
 }

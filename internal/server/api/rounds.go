@@ -68,6 +68,12 @@ func (s *server) advanceBackup(c *call) error {
 		return base.Errorf(base.BadRequest, `"location" may have %d bytes, and no control character`, longestLocation)
 	}
 	backup := meta.Backup{ID: id, Location: req.Location, Interval: interval, Round: req.Round, Covered: req.CoveredAt, Since: s.Clock.Wall()}
+	if c.view.ClusterVersion >= meta.BorrowingSince {
+		backup.Key = c.key.ID
+		if !c.view.RunsBackupOf(c.key.ID, meta.RoundName(id, req.Round)) { // its exports are about to go unlogged
+			s.audit(c, "backup claimed", "backup", id)
+		}
+	}
 	return c.replyDone(s.Cluster.AdvanceBackup(c.ctx(), meta.AdvanceBackup{Backup: backup, Keep: req.KeepRound}))
 }
 
@@ -126,9 +132,17 @@ func keepsTables(earlier, later *meta.View) bool {
 	})
 }
 
-// auditExport leaves out the exports of a continuous backup, which has one line for each round.
+// isBackupsOwn reports whether a request for exports of a snapshot is from the continuous backup that took it. That must say so, and have the backup's key.
+func (c *call) isBackupsOwn(snapshot string) bool {
+	if !meta.IsRound(snapshot) || c.r.Header.Get(base.BackupHeader) != "true" {
+		return false
+	}
+	return c.view.ClusterVersion < meta.BorrowingSince || c.view.RunsBackupOf(c.key.ID, snapshot)
+}
+
+// auditExport leaves out a continuous backup's own exports, since that has one line for each round.
 func (s *server) auditExport(c *call, snapshot, what string, details ...any) {
-	if !meta.IsRound(snapshot) {
+	if !c.isBackupsOwn(snapshot) {
 		s.audit(c, what, details...)
 	}
 }

@@ -102,6 +102,11 @@ func appendIdentity(dst []byte, spec meta.ExportSpec) []byte {
 // findOrCreateExports returns the exports of an earlier duplicate, whatever the key may ask for by now. Only if there are none does it judge the request.
 // about says which of them a refusal is about.
 func (s *server) findOrCreateExports(c *call, asked []askedExport, about func(int, error) error) ([]meta.Export, error) {
+	if c.r.Header.Get(base.BackupHeader) != "" && !c.isBackupsOwn(asked[0].sent.Snapshot) { // this node may have yet to hear of the backup
+		if err := s.refresh(c); err != nil {
+			return nil, err
+		}
+	}
 	var sent, limited []byte
 	for _, a := range asked {
 		sent, limited = appendIdentity(sent, a.sent), appendIdentity(limited, a.limited)
@@ -109,6 +114,7 @@ func (s *server) findOrCreateExports(c *call, asked []askedExport, about func(in
 	specsUnder := func(repeat string) (specs []meta.ExportSpec) {
 		for _, a := range asked {
 			a.limited.Repeat, a.limited.Owner, a.limited.Async = repeat, c.key.ID, prefersAsync(c.r.Header)
+			a.limited.Borrowed = c.view.ClusterVersion >= meta.BorrowingSince && meta.IsRound(a.sent.Snapshot) && !c.isBackupsOwn(a.sent.Snapshot)
 			specs = append(specs, a.limited)
 		}
 		return specs

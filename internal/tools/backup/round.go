@@ -189,7 +189,9 @@ func (s saving) whole(ctx context.Context) (Table, error) {
 }
 
 func (s saving) start(ctx context.Context, since string) (client.Export, error) {
-	return s.Client.StartExport(ctx, client.NewIdempotencyKey(), client.ExportRequest{Table: s.table.Definition.Name, Snapshot: s.instant.Snapshot, Since: since, LeaseSeconds: s.LeaseSeconds})
+	return s.Client.StartExport(ctx, client.NewIdempotencyKey(), client.ExportRequest{
+		Table: s.table.Definition.Name, Snapshot: s.instant.Snapshot, Since: since, LeaseSeconds: s.LeaseSeconds, ForBackup: true,
+	})
 }
 
 func (s saving) fetch(ctx context.Context, export client.Export) ([]TablePart, error) {

@@ -128,7 +128,7 @@ func (s *Sender) logEndings(old, view *meta.View) {
 		a.logged = folder.Endings{}
 	}
 	for _, e := range view.Exports {
-		if meta.IsRound(e.Snapshot) { // a continuous backup has one line for each round
+		if e.IsBackupsOwn() { // a continuous backup has one line for each round
 			continue
 		}
 		if e.Ended != "" && !a.logged[e.ID] && !first {
