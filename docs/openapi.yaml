@@ -308,7 +308,7 @@ paths:
     post:
       operationId: deleteRows
       summary: Delete, for about a second, the rows that meet some conditions (admin, writer)
-      description: It is not atomic. Send each answer's "next" as "after" until one is done. A step may be sent again, to any node.
+      description: It is not atomic. Send each answer's "next" as "after" until one is done. The first step deletes nothing, and no row that is written after it is deleted. A step may be sent again, to any node.
       requestBody:
         required: true
         content:
@@ -333,7 +333,7 @@ paths:
                 properties:
                   matched: {type: integer}
                   deleted: {type: integer}
-                  busy: {type: integer, description: "Matching rows that are left, because other writes changed them at every try."}
+                  busy: {type: integer, description: "Matching rows that are left, because they were written after the first step."}
                   done: {type: boolean}
                   next: {type: string}
                   waiting_for: {type: string, description: The budget that has no room for more deleted rows until some export or snapshot ends.}
@@ -346,6 +346,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/IdempotencyKey"}
         - {$ref: "#/components/parameters/Sent"}
+        - {$ref: "#/components/parameters/FirstSent"}
         - {name: Tidemark-Follower, in: header, description: "Only from a source's follower: its id and the number of its step, with a space between.", schema: {type: string}}
         - {name: Tidemark-Position, in: header, description: "With Tidemark-Follower: the LSN and the time at which the transaction leaves the tables whole, with a space between.", schema: {type: string}}
       requestBody:
@@ -674,7 +675,10 @@ paths:
     post:
       operationId: createExport
       summary: Export a table, or a slice of it, at one instant (admin, partner)
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Prefer"}]
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/Prefer"}
+        - {name: Tidemark-Backup, in: header, description: "Only from a continuous backup, for an export of its own round, which is then neither audited nor recorded.", schema: {type: string, enum: ["true"]}}
       requestBody:
         required: true
         content:
@@ -822,7 +826,7 @@ paths:
       - {$ref: "#/components/parameters/Offset"}
     get:
       operationId: listPiecesByURL
-      summary: As listPieces, by the export's own url, which outlasts a rotation of its key
+      summary: As listPieces, by the export's own url
       security: []
       responses:
         "200": {$ref: "#/components/responses/Pieces"}
@@ -1282,7 +1286,7 @@ paths:
                 max_exports: {type: integer, minimum: 0}
                 max_lease_s: {type: number, minimum: 1}
                 expires_at: {type: string, format: date-time, nullable: true, description: Null means never.}
-                widen: {type: boolean, default: false, description: "Without it, a change gets 400 if it would show more rows or columns of a table on which the key has a grant."}
+                widen: {type: boolean, default: false, description: "Without it, a change gets 400 if it would show more rows or columns of a table on which the key has a grant. Once the key has been changed, a further table needs this or If-Match."}
       responses:
         "200": {$ref: "#/components/responses/ChangedKey"}
         "202": {$ref: "#/components/responses/ChangedKey"}
@@ -1301,7 +1305,7 @@ paths:
     post:
       operationId: rotateKey
       summary: Give a key a new secret (admin)
-      description: Its exports run on. A repeat with the same Idempotency-Key gets the same secret.
+      description: Its exports run on, but the URLs and S3 credentials that an earlier secret was given end with that. A repeat with the same Idempotency-Key gets the same secret.
       parameters: [{$ref: "#/components/parameters/IfMatch"}, {$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Sent"}, {$ref: "#/components/parameters/FirstSent"}]
       requestBody:
         content:
@@ -1501,7 +1505,7 @@ components:
     FirstSent:
       name: Tidemark-First-Sent
       in: header
-      description: The Tidemark-Sent of the request's first try, the same in every retry. Once the meta group has been recovered, a change with an Idempotency-Key needs this or If-Match, and otherwise gets 428. One from before the recovery whose answer is lost gets condition_failed.
+      description: The Tidemark-Sent of the request's first try, the same in every retry. A transaction that is sent over 10 minutes after it gets its outcome if that is still known, and otherwise 412. Once the meta group has been recovered, an admin's change with an Idempotency-Key needs this or If-Match, and otherwise gets 428. One from before the recovery whose answer is lost gets condition_failed.
       schema: {type: string, pattern: "^[0-9]+$"}
     Sent:
       name: Tidemark-Sent
