@@ -32,10 +32,12 @@ func (s *server) showFirstKey(c *call, exists error) error {
 		return err
 	}
 	first := c.view.Keys[0]
-	secret := setSecret(&first, s.signer.KeyText(first.Seed))
-	if c.view.LastTable != 0 || len(c.view.Keys) > 1 || c.view.Key(first.Hash) == nil {
-		return exists
+	for _, text := range s.signer.KeyTexts(first.Seed) {
+		secret := setSecret(&first, text)
+		if c.view.LastTable == 0 && len(c.view.Keys) == 1 && c.view.Key(first.Hash) != nil {
+			s.audit(c, "first key shown again")
+			return c.reply(http.StatusOK, describeKey(first, secret))
+		}
 	}
-	s.audit(c, "first key shown again")
-	return c.reply(http.StatusOK, describeKey(first, secret))
+	return exists
 }

@@ -107,16 +107,22 @@ func (s *server) rotateKey(c *call) (err error) {
 	if err != nil {
 		return err
 	}
-	origin, text := c.alteration(rotation.Name, rotation.Overlap), rand.Text()
+	origin, texts := c.alteration(rotation.Name, rotation.Overlap), []string{rand.Text()}
 	if c.change.idempotencyKey != "" {
 		// Each repeat makes the same secret again. That takes both the cluster's secret and the idempotency key, which is stored nowhere.
-		text = s.signer.KeyText(fmt.Sprintf("%s %x %s", c.view.Cluster, origin.ID, c.change.idempotencyKey))
+		texts = s.signer.KeyTexts(fmt.Sprintf("%s %x %s", c.view.Cluster, origin.ID, c.change.idempotencyKey))
 	}
-	var next meta.Key
-	secret := setSecret(&next, text)
-	rotation.Hash = next.Hash
 	end := s.beginChange(c, "key rotated", "name", rotation.Name, "overlap_s", req.OverlapSeconds)
-	key, err := s.Cluster.RotateKey(c.ctx(), origin, rotation)
+	var key meta.Key
+	var secret string
+	for _, text := range texts {
+		secret = setSecret(&key, text)
+		rotation.Hash = key.Hash
+		key, err = s.Cluster.RotateKey(c.ctx(), origin, rotation)
+		if base.CodeOf(err) != base.AlreadyExists { // which says that an earlier duplicate made another secret
+			break
+		}
+	}
 	return c.replyKey(describeKey(c.view.InForce(key), secret), end(true, err))
 }
 

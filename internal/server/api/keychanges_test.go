@@ -1,12 +1,19 @@
 package api
 
 import (
+	"context"
 	"io"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
 func TestAPendingChangeToAKeySaysWhatItWaitsFor(t *testing.T) {
@@ -33,4 +40,34 @@ func TestADownloadIsBrokenOffWhenItsSecretEnds(t *testing.T) {
 		t.Errorf("it ended cleanly after %d bytes", len(got))
 	}
 	n.as("").do("GET", e.URL, "").wantError(403, base.Forbidden, "has ended")
+}
+
+// rotatingOnce is a cluster that keeps the outcome of its first rotation.
+type rotatingOnce struct {
+	*fakeCluster
+	made atomic.Pointer[[32]byte]
+}
+
+func (r *rotatingOnce) RotateKey(_ context.Context, _ *meta.Origin, rotation meta.Rotation) (meta.Key, error) {
+	r.made.CompareAndSwap(nil, &rotation.Hash)
+	if *r.made.Load() != rotation.Hash {
+		return meta.Key{}, base.Errorf(base.AlreadyExists, "its secret cannot be shown again")
+	}
+	return meta.Key{Name: rotation.Name, Role: meta.Partner}, nil
+}
+
+func TestARotationIsRepeatedAtANodeThatHasTheNextClusterSecret(t *testing.T) {
+	t.Parallel()
+	n, next := startNode(t, smallTable), []byte("the next secret")
+	cluster := &rotatingOnce{fakeCluster: n.cluster}
+	rotateAt := func(own, other []byte) string {
+		cfg := n.server.Config
+		cfg.Cluster, cfg.Secret, cfg.OtherSecret, cfg.Metrics = cluster, own, other, prometheus.NewRegistry()
+		at := *n
+		at.web = httptest.NewServer(New(cfg))
+		defer at.web.Close()
+		return decoded[client.Key](at.do("POST", "/v1/keys/acme/rotate", `{}`, dated("r")...).want(200)).Key
+	}
+	first := rotateAt(testSecret, next)
+	must.Equal(t, "the repeat's secret", rotateAt(next, testSecret), first)
 }

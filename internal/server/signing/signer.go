@@ -75,6 +75,15 @@ func (s Signer) SliceID(e *meta.Export) string {
 	return hex.EncodeToString(hmacOf(s.sliceKey, fmt.Appendf(nil, "%d %x", e.Table, e.RecipeID()))[:16])
 }
 
+// KeyTexts returns the [Signer.KeyText], followed by that of any other secret that is accepted, which another node may have made from the same seed.
+func (s Signer) KeyTexts(seed string) []string {
+	texts := []string{s.KeyText(seed)}
+	if s.other != nil {
+		texts = append(texts, s.other.KeyText(seed))
+	}
+	return texts
+}
+
 func hmacOf(key, message []byte) []byte {
 	h := hmac.New(sha256.New, key)
 	h.Write(message)
