@@ -82,7 +82,7 @@ Files are checked first: if a line is bad, nothing is loaded. From a pipe that a
 	flags.IntVar(&opts.SkipLines, "skip-lines", 0, "ignore the first `N` lines of each file; the header comes next")
 	flags.IntVar(&opts.SkipFooter, "skip-footer", 0, "ignore the last `N` lines of each file, not counting blank ones at its end")
 	flags.Int64Var(&own.expectRows, "expect-rows", 0, "load nothing unless the files have `N` rows in all")
-	flags.BoolVar(&opts.AssumeWhole, "assume-whole", false, "with --replace, take a pipe, an empty file or an unended last line as it comes, even if its source failed")
+	flags.BoolVar(&opts.AssumeWhole, "assume-whole", false, "take an unended last line as it comes, and with --replace a pipe or an empty file, even if its source failed")
 	flags.BoolVar(&opts.NoHeader, "no-header", false, "the CSV has no header, and the table's columns in order")
 	flags.BoolVar(&opts.SkipUnknown, "skip-unknown", false, "leave out columns that the table lacks")
 	flags.BoolVar(&opts.NullMissing, "null-missing", false, "make columns that the input lacks null, which erases their values in the table")

@@ -76,16 +76,6 @@ func opOf(table string, json []byte, deletes bool) client.Op {
 	return client.Put(table, json)
 }
 
-// requireEndedChanges refuses a CSV whose last value may be cut. In a delete, that could make it another row's key.
-func (j *job) requireEndedChanges() error {
-	for _, p := range j.parts {
-		if p.unended && p.reading.layout.csv != nil && !j.opts.AssumeWhole {
-			return p.blame(errUnendedRow)
-		}
-	}
-	return nil
-}
-
 // fromParquet returns a file of the text of r if that is Parquet, and otherwise r itself, which must be a regular file.
 func fromParquet(ctx context.Context, r io.Reader) (_ io.Reader, done func(), _ error) {
 	stored, start := regularFile(r), make([]byte, 4)

@@ -51,6 +51,7 @@ func (in *input) chunks(l *layout) chunks {
 		}
 		at := l.start
 		var carried []byte // the start of a record
+		var cut bool
 		for err == nil {
 			if len(carried) > maxRecordBytes {
 				yield(chunk{}, &LineError{at.line, errLongRecord})
@@ -62,6 +63,8 @@ func (in *input) chunks(l *layout) chunks {
 			n := len(buf)
 			if !errors.Is(err, io.EOF) {
 				n = l.wholeRecords(buf)
+			} else if in.mayEndInCutValue(l, buf) {
+				n, cut = l.wholeRecords(buf), true
 			}
 			if n > 0 && !yield(chunk{at, buf[:n]}, nil) {
 				return
@@ -70,6 +73,8 @@ func (in *input) chunks(l *layout) chunks {
 		}
 		if !errors.Is(err, io.EOF) {
 			yield(chunk{}, &LineError{at.line, readError(err)})
+		} else if cut {
+			yield(chunk{}, &LineError{at.line, errUnendedRow})
 		}
 	}
 }

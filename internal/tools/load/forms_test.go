@@ -73,7 +73,7 @@ func TestEveryFormGivesTheCleanTable(t *testing.T) {
 		"zstd":             {text: string(must.Get(zstd.NewWriter(nil)).EncodeAll([]byte(clean), nil))},
 		"CRLF":             {text: edit("\n", "\r\n")},
 		"CR":               {text: edit("\n", "\r")},
-		"no last line end": {text: strings.TrimSpace(clean)},
+		"no last line end": {text: strings.TrimSpace(clean), opts: Options{AssumeWhole: true}},
 		"blank lines":      {text: edit("\n", "\n\n  \n,,,,\n")},
 		"title":            {text: "Ledger \"final\n\nid,77\n" + clean},
 		"tabs":             {text: edit(", ", ", ", ",", "\t")},
@@ -97,7 +97,7 @@ func TestEveryFormGivesTheCleanTable(t *testing.T) {
 		"German, reordered": {text: "sep=;\nmemo;open;booked_at;amount;id\n" +
 			`Müller, "café";yes;31.01.2027 09:30;1.234,50;1` + "\n;NO;03.02.2027;20-;2\n"},
 		"all quoted": {text: `"id","amount","booked_at","open","memo"` + "\n" +
-			`"1","1234.50","` + day1 + `","true","Müller, ""café"""` + "\n" + `"2","-20.00","` + day2 + `","false",""`, opts: Options{Null: `""`}},
+			`"1","1234.50","` + day1 + `","true","Müller, ""café"""` + "\n" + `"2","-20.00","` + day2 + `","false",""` + "\n", opts: Options{Null: `""`}},
 		"loose JSON": {text: `{"ID":"1","amount":1234.5,"bookedAt":"2027-01-31 09:30:00","open":true,"memo":"M\u00fcller, \"café\""}` + "\r\n \r\n" +
 			`{"open":false,"id":2.0,"amount":"-20","booked_at":"2027-02-03"}`},
 	}
@@ -191,7 +191,7 @@ func TestEmptyQuotesAreNullOnlyIfTheUserSaysSo(t *testing.T) {
 		{quoted + "2,,b", Options{Null: `""`}, "1,,\"\"\n2,,b\n"},
 	} {
 		cluster := newTable()
-		must.Get(loadOne(t.Context(), cluster, file(t, c.text), c.opts))
+		must.Get(loadOne(t.Context(), cluster, file(t, c.text+"\n"), c.opts))
 		if got := cluster.export(base.CSV); got != "id,memo,name\n"+c.want {
 			t.Errorf("%q gives %q", c.text, got)
 		}

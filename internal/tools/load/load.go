@@ -6,7 +6,7 @@
 //   - The table ends as if the rows had been put one by one: a key's last row wins. So loading
 //     a file again is harmless. But a key that the user has just chosen must not repeat.
 //   - A value is read in one way or refused. Where two readings are left, the error says which
-//     option decides. Strings are never altered.
+//     option decides. Strings are never altered, and no value that may have been cut is stored.
 //   - Every record between a file's header and its footer is a row. A line that looks like none may stop the load, and is never left out.
 //   - Files are checked whole before any of their rows can be seen. From a lone pipe that adds to a table, exactly the rows before
 //     the first bad line are written, unless [job.whyCopy] has a reason to copy it to a file first.
@@ -66,7 +66,7 @@ type Options struct {
 	DiscardWrites bool
 	// ExpectRows, if set, is how many rows the files must have together.
 	ExpectRows *int64
-	// AssumeWhole lets input replace a table although nothing shows that it is whole.
+	// AssumeWhole lets input replace a table although nothing shows that it is whole, and lets any CSV lack its last line end.
 	AssumeWhole bool
 	// NullMissing lets a row leave out a nullable column although the table has rows, whose values in it are then lost.
 	NullMissing bool
@@ -219,8 +219,6 @@ func (j *job) run(ctx context.Context, table string, files []File) error {
 	}
 	if err == nil && j.makesWhole() {
 		err = j.requireWhole(ctx)
-	} else if err == nil && j.opts.Changes {
-		err = j.requireEndedChanges()
 	}
 	switch {
 	case err != nil || j.opts.DryRun:

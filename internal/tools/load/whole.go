@@ -47,15 +47,10 @@ func (j *job) requireWhole(ctx context.Context) error {
 }
 
 // doubtOf returns why a file may lack some of what was meant to be in it, or nil. To name a file that has rows and ends its last line is to vouch for it.
-// A count shows that no row is missing, but only a JSON object shows its own end.
 func (j *job) doubtOf(ctx context.Context, p *inputFile) error {
-	counted, doubt := j.opts.ExpectRows != nil, errNoRows
+	doubt := errNoRows
 	switch {
-	case j.opts.AssumeWhole:
-		return nil
-	case counted && p.unended && p.reading.layout.csv != nil:
-		return errUnendedRow
-	case counted:
+	case j.opts.AssumeWhole, j.opts.ExpectRows != nil:
 		return nil
 	case p.fromPipe:
 		doubt = errUnvouchedPipe
@@ -68,6 +63,11 @@ func (j *job) doubtOf(ctx context.Context, p *inputFile) error {
 		return cmp.Or(err, doubt)
 	}
 	return nil
+}
+
+// mayEndInCutValue takes the last of an input's text. Only a JSON object shows its own end: even a closing quote may be the first of two.
+func (in *input) mayEndInCutValue(l *layout, last []byte) bool {
+	return l.csv != nil && !in.opts.AssumeWhole && len(trimLineEnd(last[l.ends.WholeLen(last):])) > 0
 }
 
 // count takes note of the file's next block.

@@ -106,3 +106,25 @@ func TestAPipeMayCreateATableButNotReplaceOneThatAppearsMeanwhile(t *testing.T) 
 		must.Equal(t, "a table was created", c.table != nil, false)
 	}
 }
+
+func TestNoLoadStoresAValueThatMayBeCut(t *testing.T) {
+	const whole = "id,memo\n1,a\n"
+	for _, last := range []string{"2,b", `2,"b"`, "2,", "2,\"b\nc"} {
+		for name, source := range sources {
+			for _, opts := range []Options{{}, {ExpectRows: new(int64(2))}, byID} {
+				c := newCluster("*id int64", "memo string?")
+				if opts.creating() {
+					c = new(fakeCluster)
+				}
+				report, err := loadOne(t.Context(), c, source(t, whole+last), opts)
+				wantError(t, err, "line 3", "--assume-whole")
+				streamed := name == "pipe" && opts.ExpectRows == nil && !opts.creating()
+				must.Equal(t, "the first row is loaded, and no other", []bool{report.Rows == 1, len(c.rows) > 1}, []bool{streamed, false})
+			}
+		}
+	}
+	c := newCluster("*id int64", "memo string?")
+	must.Get(loadOne(t.Context(), c, file(t, whole+"2,b"), Options{AssumeWhole: true}))
+	must.Get(loadOne(t.Context(), c, file(t, `{"id":3,"memo":"c"}`), Options{}))
+	must.Equal(t, "the table", c.export(base.CSV), whole+"2,b\n3,c\n")
+}
