@@ -38,8 +38,15 @@ Entries of release 0.6 have no name. Only the cluster that they are of has heard
 
 `backup` exited with 0 while a source was in its first copy, and no command said that partners had lost their grants on its tables.
 It now saves the rest, and exits with 1. Those grants are listed as withheld, and `verify` prints that list too. A continuous backup goes on, but tells the cluster only of instants that lack no source, so its alert fires.
-A restore of such a backup still succeeds and names what is missing, since it may be all that is left.
+A restore of a backup of one instant still succeeds and names what is missing, since that may be all that is left.
+
+I missed three things, which a second model-run tester found (3 of 3 runs, and the last by reasoning). `verify` listed one span across the instants that lacked a source, and now begins another and names it.
+A restore of such an instant exited with 0, and now needs `--tables`, if the backup has had a whole one. And pruning would have taken the source's last instant, which now stays until the source is back, so the backup grows meanwhile.
+
+## Another cluster's unfinished backup
+
+That tester also ran `backup` without `--name` on the folder of a lost cluster's unfinished backup. It deleted 4 of 4 parts, and exited with 0 (3 of 3 runs). Only a run with `--name` asked whether this cluster had ended the instant. Now every run does.
 
 ## The tests
 
-They are `TestALostOrDamagedFileIsStoredAgain`, `TestARoundThatHasLostItsOnlyTableIsNoInstantWithoutTables`, `TestACloneGoesOnWithABackupOnlyIfItIsNamed` and `TestABackupThatLacksASourceIsNoSuccess` in `backups`, and `backup.TestAnEntryOfRelease06IsOfTheClusterThatHasHeardOfItsRound`.
+They are `TestALostOrDamagedFileIsStoredAgain`, `TestARoundThatHasLostItsOnlyTableIsNoInstantWithoutTables`, `TestACloneGoesOnWithABackupOnlyIfItIsNamed`, `TestABackupThatLacksASourceIsNoSuccess` and `TestAnotherClusterLeavesAnUnfinishedBackupAlone` in `backups`, `backup.TestTheLastInstantOfAMissingSourceIsNotPruned` and `backup.TestAnEntryOfRelease06IsOfTheClusterThatHasHeardOfItsRound`.

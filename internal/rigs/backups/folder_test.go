@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -216,12 +217,17 @@ func TestABackupThatLacksASourceIsNoSuccess(t *testing.T) {
 	r.fill("own", 1, 1)
 	r.fill("followed", 0, 0)
 	must.Get(r.admin.CreateKey(t.Context(), client.Key{Name: "acme", Role: "partner", Tables: []string{"followed"}}))
+	b := r.continuously("b")
+	b.covers()
 	must.Get(r.admin.Follow(t.Context(), client.SourceRequest{Name: "bank", Tables: []string{"followed"}, Adopt: true}))
 	r.start("backup", r.location("once")).ends(1, `lacks the sources ["bank"]`)
 	r.start("verify", r.location("once")).ends(0, `key "acme" lacks its grant`)
 	r.start("restore", r.location("once"), "--tables=own", "--as=again").ends(0, "")
-	b := r.continuously("b")
 	must.Equal(t, "what a round lacks", b.covers().MissingSources, []string{"bank"})
-	must.Equal(t, "what the cluster counts as covered", must.Get(r.admin.Backups(t.Context())).Backups[0].CoveredAt, time.Time{})
+	spans := r.spans("b")
+	must.Equal(t, "what the first and the last span lack", [][]string{spans[0].MissingSources, spans[len(spans)-1].MissingSources}, [][]string{nil, {"bank"}})
+	whole := spans[slices.IndexFunc(spans, func(s backup.Span) bool { return s.MissingSources != nil })-1].To
+	must.Equal(t, "what the cluster counts as covered", must.Get(r.admin.Backups(t.Context())).Backups[0].CoveredAt, whole)
+	r.reading("restore", "b").ends(1, "--at "+backup.FormatTime(whole))
 	r.reading("verify", "b").ends(0, `key "acme" lacks its grant`)
 }

@@ -147,3 +147,17 @@ func TestACloneGoesOnWithABackupOnlyIfItIsNamed(t *testing.T) {
 	moved.kill()
 	r.continuously("b").ends(1, "another cluster")
 }
+
+func TestAnotherClusterLeavesAnUnfinishedBackupAlone(t *testing.T) {
+	r := inAFolder(t)
+	r.fill("t", 30_000, 1)
+	r.start("backup", r.location("b"), "--name=n", "--shard=1/2").ends(0, "")
+	had := r.files(t, "b")
+	r.newRig(t, 1, 0).start("backup", r.location("b")).ends(1, "may be of another cluster")
+	for name, now := range r.files(t, "b") {
+		if bytes.Equal(now, had[name]) {
+			delete(had, name)
+		}
+	}
+	must.Equal(t, "the files that were lost or changed", len(had), 0)
+}

@@ -67,6 +67,10 @@ func (r *restoring) openJournal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.Tables == nil && e.MissingSources != nil && !e.Whole.IsZero() {
+		return fmt.Errorf("the instant %s lacks the sources %q: name the tables that you want of it with --tables, or take the last that lacks none, --at %s",
+			FormatTime(e.Time), e.MissingSources, FormatTime(e.Whole))
+	}
 	if r.backup, err = j.manifestAt(ctx, e, func(table string) bool { return r.Tables == nil || slices.Contains(r.Tables, table) }); err != nil {
 		return err
 	}

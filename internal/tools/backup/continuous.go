@@ -60,11 +60,10 @@ type writer struct {
 	movedTo      string
 	report       func(Round)
 
-	name    string // of this run
-	origin  string // the manifest's hash
-	last    entry
-	round   uint64    // the latest that it has told the cluster of
-	covered time.Time // the last instant that lacks no source
+	name   string // of this run
+	origin string // the manifest's hash
+	last   entry
+	round  uint64 // the latest that it has told the cluster of
 
 	settings []byte // those of the last entry, if this run has stored them
 	copying  *copying
@@ -144,7 +143,7 @@ func (w *writer) loop(ctx context.Context) error {
 // advance tells the cluster of the last entry, and so lets it release every other instant.
 func (w *writer) advance(ctx context.Context) error {
 	w.round++
-	state := client.ContinuousBackup{ID: w.id, Location: w.label(), IntervalSeconds: w.terms.Every.Seconds(), Round: w.round, KeepRound: w.last.Round, CoveredAt: w.covered}
+	state := client.ContinuousBackup{ID: w.id, Location: w.label(), IntervalSeconds: w.terms.Every.Seconds(), Round: w.round, KeepRound: w.last.Round, CoveredAt: w.last.lastWhole()}
 	err := w.Client.AdvanceBackup(ctx, state)
 	if client.CodeOf(err) == client.ConditionFailed { // only the journal says who writes
 		_, err := w.findRound(ctx)
@@ -170,9 +169,6 @@ func (w *writer) findRound(ctx context.Context) (cluster string, _ error) {
 	for _, b := range known.Backups {
 		if b.ID == w.id {
 			w.round = max(w.round, b.Round)
-			if w.covered.IsZero() {
-				w.covered = b.CoveredAt
-			}
 		}
 	}
 	return known.Cluster, err
@@ -355,9 +351,6 @@ func (w *writer) append(ctx context.Context, e entry) error {
 		_ = wait.For(ctx, pause) // the next call sees that ctx has ended
 	}
 	w.last, w.last.sha256 = e, sum
-	if e.MissingSources == nil {
-		w.covered = e.Time
-	}
 	if err := writeJSON(ctx, w.store, latestName, continuousFormat, latest{w.id, e.Number}); err != nil && ctx.Err() == nil {
 		w.Notify(fmt.Sprintf("could not note the latest entry: %v", err)) // the next makes up for it
 	}

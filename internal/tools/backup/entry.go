@@ -39,6 +39,8 @@ type entry struct {
 	Settings       settingsFile `json:"settings,omitzero"`
 	Tables         []link       `json:"tables,omitempty"`
 	MissingSources []string     `json:"missing_sources,omitempty"` // as in [Manifest]
+	// Whole is the last earlier instant that lacked no source, if that is known.
+	Whole time.Time `json:"whole,omitzero"`
 	// SealedChecksums has those of the tables, if the backup is encrypted. Their own are then zero.
 	SealedChecksums []byte `json:"sealed_checksums,omitempty"`
 
@@ -101,6 +103,18 @@ func (e *entry) mark() mark { return mark{e.Number, e.Time} }
 
 func (e *entry) hasInstant() bool { return e.Oldest != 0 }
 
+// lastWhole returns the last instant up to this one that lacks no source, or zero.
+func (e *entry) lastWhole() time.Time {
+	if e.MissingSources == nil {
+		return e.Time
+	}
+	return e.Whole
+}
+
+func (e *entry) hasSource(name string) bool {
+	return slices.ContainsFunc(e.Tables, func(l link) bool { return l.Source != nil && l.Source.Name == name })
+}
+
 func (e *entry) link(table string) *link {
 	if i := slices.IndexFunc(e.Tables, func(l link) bool { return l.Name == table }); i >= 0 {
 		return &e.Tables[i]
@@ -120,7 +134,7 @@ func (e *entry) needs() uint64 {
 // successor returns the next entry, but for its instant.
 func (e *entry) successor(writer string) entry {
 	reached := slices.MaxFunc([]time.Time{e.Reached, e.Time}, time.Time.Compare)
-	return entry{Backup: e.Backup, Number: e.Number + 1, Previous: e.sha256, Writer: writer, Terms: e.Terms, Reached: reached, Copying: e.Copying, retention: e.retention}
+	return entry{Backup: e.Backup, Number: e.Number + 1, Previous: e.sha256, Writer: writer, Terms: e.Terms, Reached: reached, Whole: e.lastWhole(), Copying: e.Copying, retention: e.retention}
 }
 
 // takeover returns the entry with which a run begins.

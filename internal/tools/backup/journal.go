@@ -226,7 +226,7 @@ func (j journal) verify(ctx context.Context, ids Identities) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	var moments []moment
+	var moments []coverage
 	var numbers []uint64
 	var before *entry
 	for first := head.Needed; first <= head.Number; {
@@ -243,7 +243,7 @@ func (j journal) verify(ctx context.Context, ids Identities) (Summary, error) {
 		}
 		for _, a := range batch {
 			if !a.Takeover {
-				moments, numbers = append(moments, a.moment), append(numbers, a.Number)
+				moments, numbers = append(moments, coverage{a.moment, a.MissingSources}), append(numbers, a.Number)
 			}
 		}
 		first, before = last+1, &batch[len(batch)-1].entry

@@ -3,10 +3,12 @@ package backup
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -55,7 +57,7 @@ func TestARestoreTakesOnlyAnInstantThatCoversItsTime(t *testing.T) {
 	j.wantFound(t, map[int]string{
 		0: "at 151", 99: "before the backup's first", 100: "at 100", 109: "at 100", 124: "at 110", 135: "at 125", 136: "in a gap", 141: "at 141", 161: "at 151", 162: "after the backup's last",
 	})
-	must.Equal(t, "the spans", fmt.Sprint(must.Get(j.verify(t.Context(), nil)).Spans), fmt.Sprint([]Span{{second(100), second(125), 3}, {second(141), second(151), 2}}))
+	must.Equal(t, "the spans", fmt.Sprint(must.Get(j.verify(t.Context(), nil)).Spans), fmt.Sprint([]Span{{second(100), second(125), 3, nil}, {second(141), second(151), 2, nil}}))
 	journalOf(t, 0, 0).wantFound(t, map[int]string{0: "no instant yet", 5: "no instant yet"})
 }
 
@@ -130,4 +132,26 @@ func TestARunKeepsWhatTheLastOneKept(t *testing.T) {
 func TestAnEntryOfRelease06IsOfTheClusterThatHasHeardOfItsRound(t *testing.T) {
 	e := entry{Round: 9}
 	must.Equal(t, "a clone from round 8, and the original", []bool{e.isOf("clone", 8), e.isOf("original", 9)}, []bool{false, true})
+}
+
+func TestTheLastInstantOfAMissingSourceIsNotPruned(t *testing.T) {
+	w := writer{journal: journalOf(t, 0)}
+	w.last = must.Get(w.read(t.Context(), 1))
+	proposal := func(missing ...string) retention {
+		e := w.last.successor("w")
+		e.Time, e.Settings.Entry, e.MissingSources = second(100*int(e.Number)), e.Number, missing
+		if !slices.Contains(missing, "bank") {
+			e.Tables = []link{{Base: e.mark(), Source: &client.SourcePosition{Name: "bank"}}}
+		}
+		e.retain(retention{})
+		must.Do(w.append(t.Context(), e))
+		p := pruner{journal: w.journal, keep: time.Second}
+		must.Do(p.propose(t.Context(), e, e.Time))
+		return p.kept()
+	}
+	for _, missing := range [][]string{nil, {"new"}, {"bank", "new"}} {
+		proposal(missing...)
+	}
+	must.Equal(t, "what is kept while it is missing", proposal("bank", "new"), retention{3, 3})
+	must.Equal(t, "and once it is back", proposal("new"), retention{5, 5})
 }

@@ -128,9 +128,6 @@ func (t *taking) canGoOn(ctx context.Context) (bool, error) {
 	if slices.ContainsFunc(live, func(s client.Snapshot) bool { return s.Name == t.plan.Snapshot && s.SnapshotTS == t.plan.SnapshotTS }) || t.hasItsParts(ctx) {
 		return true, nil
 	}
-	if t.given == "" {
-		return false, nil
-	}
 	return false, t.checkCluster(ctx)
 }
 

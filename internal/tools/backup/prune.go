@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 )
@@ -54,6 +55,7 @@ func (p *pruner) run(ctx context.Context) {
 
 // propose finds the last instant at or before the horizon, which a restore at that time takes.
 // The horizon goes by the earlier of two clocks, so that one which leaps ahead deletes nothing.
+// While a source is missing, the last instant that has it stays too.
 func (p *pruner) propose(ctx context.Context, head entry, now time.Time) error {
 	if p.keep == 0 {
 		return nil
@@ -61,15 +63,23 @@ func (p *pruner) propose(ctx context.Context, head entry, now time.Time) error {
 	if head.Time.Before(now) {
 		now = head.Time
 	}
-	for number := max(head.Oldest, p.kept().Oldest) + 1; number <= head.Number; number++ {
+	var before entry
+	isLost := func(source string) bool {
+		return before.hasSource(source) && slices.Contains(head.MissingSources, source)
+	}
+	oldest := max(head.Oldest, p.kept().Oldest)
+	for number := oldest; number <= head.Number; number++ {
 		e, err := p.read(ctx, number)
 		switch {
 		case isUnreachable(err):
 			return err
 		case err != nil || e.Takeover: // a damaged entry goes in its turn
-		case e.Time.After(now.Add(-p.keep)):
+		case number == oldest:
+			before = e
+		case e.Time.After(now.Add(-p.keep)), slices.ContainsFunc(e.MissingSources, isLost):
 			return nil
 		default:
+			before = e
 			p.mu.Lock()
 			p.proposal = retention{e.Number, e.needs()}
 			p.mu.Unlock()

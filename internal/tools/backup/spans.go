@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -40,12 +41,20 @@ type Span struct {
 	From     time.Time `json:"from"`
 	To       time.Time `json:"to"`
 	Instants int       `json:"instants"`
+	// MissingSources are those that each of them lacks.
+	MissingSources []string `json:"missing_sources,omitempty"`
 }
 
-func spansOf(moments []moment) (spans []Span) {
+// coverage is what a span needs of an entry.
+type coverage struct {
+	moment
+	missingSources []string
+}
+
+func spansOf(moments []coverage) (spans []Span) {
 	for i, m := range moments {
-		if i == 0 || !moments[i-1].leadsTo(m.Time) {
-			spans = append(spans, Span{From: m.Time})
+		if i == 0 || !moments[i-1].leadsTo(m.Time) || !slices.Equal(moments[i-1].missingSources, m.missingSources) {
+			spans = append(spans, Span{From: m.Time, MissingSources: m.missingSources})
 		}
 		last := &spans[len(spans)-1]
 		last.To, last.Instants = m.Time, last.Instants+1

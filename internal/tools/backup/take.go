@@ -117,7 +117,7 @@ func (t *taking) run(ctx context.Context) (*Manifest, error) {
 	}
 	patience, cancel := context.WithTimeout(ctx, lockGrace)
 	defer cancel()
-	unlock, err := t.store.Lock(patience, fmt.Sprintf("%sshard-%d.lock", workFolder, t.Shard.I))
+	unlock, err := t.store.Lock(patience, fmt.Sprintf("%sshard-%d.lock", workFolder, t.Shard.I%max(t.Shard.N, 1)))
 	defer unlock()
 	if err != nil && ctx.Err() == nil {
 		return nil, fmt.Errorf("another tidemark backup is writing %s", t.store.URL(""))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -88,20 +89,25 @@ func (f *continuousFlags) run(cmd *cobra.Command, job backup.Job, asJSON bool) e
 		if len(r.Copied) > 0 {
 			what += fmt.Sprintf(" and whole copies of %.200s", strings.Join(r.Copied, ", "))
 		}
-		if r.MissingSources != nil {
-			what += ", without the sources " + strings.Join(r.MissingSources, ", ")
-		}
+		what += describeMissing(r.MissingSources)
 		job.Notify(fmt.Sprintf("covered %s: %s, %s in %.1f s", backup.FormatTime(r.SnapshotTime), what, display.Size(r.FileBytes), r.Seconds))
 	}
 	return backup.Continue(cmd.Context(), job, backup.Pace{Every: time.Duration(f.every), Keep: time.Duration(f.keep), MovedTo: f.movedTo, Covered: covered})
 }
 
+func describeMissing(sources []string) string {
+	if len(sources) == 0 {
+		return ""
+	}
+	return ", without the sources " + strings.Join(sources, ", ")
+}
+
 func describeSpans(spans []backup.Span) (text string) {
 	for i, s := range spans {
-		if i > 0 {
+		if i > 0 && slices.Equal(s.MissingSources, spans[i-1].MissingSources) {
 			text += fmt.Sprintf("gap of %v\n", s.From.Sub(spans[i-1].To).Round(time.Millisecond))
 		}
-		text += fmt.Sprintf("covers %s to %s, instants: %s\n", backup.FormatTime(s.From), backup.FormatTime(s.To), display.Count(int64(s.Instants)))
+		text += fmt.Sprintf("covers %s to %s, instants: %s%s\n", backup.FormatTime(s.From), backup.FormatTime(s.To), display.Count(int64(s.Instants)), describeMissing(s.MissingSources))
 	}
 	return text
 }
