@@ -146,7 +146,7 @@ func restoresToRandomMomentsEqualTheReplay(t *testing.T, v *vault) {
 	for i := range moments {
 		span := weighted[x.rng.IntN(len(weighted))]
 		moment := span.From.Add(time.Duration(x.rng.Int64N(int64(span.To.Sub(span.From)) + 1)))
-		flags := []string{at(moment)}
+		flags := []string{at(moment), "--revive-keys"}
 		if i == moments-1 {
 			moment, flags = time.Now(), nil
 		}

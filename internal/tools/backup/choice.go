@@ -57,6 +57,7 @@ func (r *restoring) openJournal(ctx context.Context) error {
 		return errors.New("shards need --at, or each could take another instant of a backup that goes on")
 	}
 	j := journal{r.store, r.backup.Continuous.ID}
+	r.journal = &j
 	if r.At.IsZero() { // another run may find a later instant
 		r.request = "latest-" + j.id
 	}

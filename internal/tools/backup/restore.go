@@ -29,6 +29,8 @@ type Choice struct {
 	At      time.Time
 	Replace bool
 	NoKeys  bool // leaves out the API keys and the signing key, and does not read their file
+	// ReviveKeys restores the keys as they were at At, although the backup knows of later deletions, narrowings or rotations.
+	ReviveKeys bool
 	// ReviveColumns lets a dropped column's values into a later column of its name.
 	ReviveColumns bool
 	// NullMissing lets it erase the values of columns that the backup lacks.
@@ -56,6 +58,7 @@ type restoring struct {
 	Job
 	Choice
 	store    store
+	journal  *journal // if the backup is continuous
 	backup   Manifest // with only the chosen tables
 	settings client.Settings
 	partial  bool // some tables were not chosen
@@ -235,6 +238,9 @@ func (r *restoring) begin(ctx context.Context) (err error) {
 	r.settings.Withheld = nil
 	if r.backup.Drops == nil {
 		r.endNamesWithoutTables()
+	}
+	if err := r.settleKeys(ctx); err != nil {
+		return err
 	}
 	own, err := r.Client.Keys(ctx)
 	for _, k := range own {

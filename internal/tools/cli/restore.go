@@ -44,6 +44,7 @@ Each needs backup.json, the keys and its own parts. From a continuous backup, gi
 	cmd.Flags().BoolVar(&choice.DiscardWrites, "discard-writes", false, "with --replace, go on even if the tables are written to meanwhile, and lose those writes")
 	cmd.Flags().BoolVar(&choice.ReviveColumns, "revive-columns", false, "with --replace, give a column that was dropped and added again the backup's values of that name")
 	cmd.Flags().BoolVar(&choice.NullMissing, "null-missing", false, "with --replace, make columns that the backup lacks null, which erases their values in the table")
+	cmd.Flags().BoolVar(&choice.ReviveKeys, "revive-keys", false, "with --at, restore the API keys as they were then, although they were deleted, narrowed or rotated later")
 	cmd.Flags().BoolVar(&choice.NoKeys, "no-keys", false, "leave out the API keys and the signing key, as for a test cluster; their file is then not needed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if cmd.Flags().Changed("tables") && len(choice.Tables) == 0 {
