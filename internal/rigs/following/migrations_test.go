@@ -217,7 +217,9 @@ func (m *migrator) copySnapshot(name string, scheduled bool) bool {
 	}
 	for _, request.Table = range m.tables {
 		export, text, err := m.stage.download(request)
-		if err != nil {
+		if scheduled && client.CodeOf(err) == client.SnapshotExpired { // the schedule keeps only its latest
+			return true
+		} else if err != nil {
 			m.Errorf("exporting %s of %s: %v", request.Table, name, err)
 			return true
 		}

@@ -33,6 +33,9 @@ type insertion struct{ from, by time.Time }
 func (s *stage) judgeSnapshots(insertions []insertion) {
 	for _, snapshot := range must.Get(s.client.Snapshots(s.Context())) {
 		export, _, err := s.download(client.ExportRequest{Table: "entries", Snapshot: snapshot.Name, MaxLateSeconds: new(3600.0)})
+		if client.CodeOf(err) == client.SnapshotExpired { // the schedule keeps only its latest
+			continue
+		}
 		s.ok(err)
 		var least, most int64
 		for _, i := range insertions {
