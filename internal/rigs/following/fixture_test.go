@@ -310,6 +310,13 @@ func (p *process) matches(tables ...string) {
 
 func (s *stage) verify() *process { return s.start("sources", "verify", source, s.url()) }
 
+// tamper changes the cluster's rows as a follower would, but at the position that the source has.
+func (s *stage) tamper(ops ...client.Op) {
+	at := s.source()
+	other := must.Get(s.client.Follow(s.Context(), client.SourceRequest{Name: source, Tables: at.Tables}))
+	s.ok(other.Commit(s.Context(), client.LogPosition{LSN: at.LSN, Time: at.Time}, ops...))
+}
+
 func (s *stage) slots() []string {
 	return s.texts(`SELECT slot_name::text FROM pg_replication_slots WHERE slot_name LIKE 'tidemark_bank%'`)
 }

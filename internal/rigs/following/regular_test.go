@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/format/checksumtest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 )
@@ -15,14 +16,16 @@ func TestVerifyFindsADifferenceThatCancelsInTheChecksum(t *testing.T) {
 		}
 		return sum
 	})
-	s := newStage(t, 1, fmt.Sprintf(`CREATE TABLE tasks (id bigint PRIMARY KEY); INSERT INTO tasks SELECT generate_series(1000, %d);
-		ALTER TABLE tasks ADD status text DEFAULT '%s'; CREATE TABLE other (); ALTER TABLE other ADD status text DEFAULT '%s';
-		CREATE PUBLICATION bank FOR TABLE tasks`, 999+checksumtest.Run, before, after))
+	s := newStage(t, 1, fmt.Sprintf(`CREATE TABLE tasks (id bigint PRIMARY KEY, status text); INSERT INTO tasks SELECT generate_series(1000, %d), '%s';
+		CREATE PUBLICATION bank FOR TABLE tasks`, 999+checksumtest.Run, before))
 	f := s.follow()
 	f.matches("tasks")
-	// Only a write to the catalog itself can hide a change from the follower.
-	s.sql(`UPDATE pg_attribute SET attmissingval = (SELECT attmissingval FROM pg_attribute WHERE attrelid = 'other'::regclass AND attname = 'status')
-		WHERE attrelid = 'tasks'::regclass AND attname = 'status'`)
-	f.catchUp()
+	f.stop()
+	var changes []client.Op
+	for id := range checksumtest.Run {
+		changes = append(changes, client.Put("tasks", fmt.Appendf(nil, `{"id":%d,"status":%q}`, 1000+id, after)))
+	}
+	s.tamper(changes...)
+	s.follow().catchUp()
 	s.verify().exits(1, "differs, although it has the same checksum")
 }

@@ -114,9 +114,7 @@ func TestVerifyFindsADifference(t *testing.T) {
 	f = s.follow()
 	f.matches("accounts")
 	f.stop()
-	at := s.source()
-	other := must.Get(s.client.Follow(t.Context(), client.SourceRequest{Name: source, Tables: at.Tables}))
-	s.ok(other.Commit(t.Context(), client.LogPosition{LSN: at.LSN, Time: at.Time}, client.Update("accounts", []byte(`{"id":1}`), []byte(`{"tier":2}`))))
+	s.tamper(client.Update("accounts", []byte(`{"id":1}`), []byte(`{"tier":2}`)))
 	s.follow().catchUp()
 	s.verify().exits(1, "differs: 100 rows")
 }
