@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/export/render"
+	"github.com/quarrytide/tidemark/internal/format/checksumtest"
 	"github.com/quarrytide/tidemark/internal/format/patch"
 	"github.com/quarrytide/tidemark/internal/format/schema"
 	"github.com/quarrytide/tidemark/internal/rigs/memnet"
@@ -53,6 +55,31 @@ func (l *liveTable) churn(random *rand.Rand) {
 	}
 }
 
+// regularChanges returns a function that gives a run of ids one of two balances in turn, with which they have the same totals.
+func (l *liveTable) regularChanges() (change func()) {
+	run := func(status string) (rows []ledger.Row) {
+		balance := must.Get(strconv.ParseInt("1"+status[1:], 10, 64))
+		for id := range int64(checksumtest.Run) {
+			rows = append(rows, ledger.Row{ID: firstRegular + id, Balance: balance})
+		}
+		return rows
+	}
+	next, other := checksumtest.Statuses(func(status string) (sums [2]uint64) {
+		for _, row := range run(status) {
+			for _, format := range []base.Format{base.NDJSON, base.CSV} {
+				sums[format] += schema.Checksum(l.appendLine(nil, format, row))
+			}
+		}
+		return sums
+	})
+	return func() {
+		for _, row := range run(next) {
+			l.put(row)
+		}
+		next, other = other, next
+	}
+}
+
 func (l *liveTable) anyID(random *rand.Rand) int64 { return random.Int64N(l.ledger.End() + 40) }
 
 func (l *liveTable) dropCaches() {
@@ -79,10 +106,14 @@ func (l *liveTable) damageCaches(random *rand.Rand) {
 // Unless something is broken on purpose nothing may need a second try, since that would hide a mistake.
 func TestEveryInstantMatchesTheModel(t *testing.T) {
 	quick.SkipUnlessLong(t)
-	for seed := range uint64(30) {
+	for seed := range uint64(37) {
+		regular := seed >= 30
+		if regular && seed%6 != 0 { // it needs narrow rows with a number for a key
+			continue
+		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			random, columns, exportNode, seed := rand.New(rand.NewPCG(seed, 0)), seed >= 12, seed >= 24, seed%12
+			random, columns, exportNode, seed := rand.New(rand.NewPCG(seed, 0)), seed >= 12, seed >= 24 && seed < 36, seed%12
 			format, o := base.Format(seed/6), narrowRows(2000)
 			o.Key, o.segmentBytes = []ledger.KeyShape{ledger.IntKey, ledger.StringKey, ledger.CompositeKey}[seed%3], 300<<10
 			instants, damaging, dropping := 60, seed%6 == 1 || seed == 6, seed%6 == 2 || seed == 11
@@ -95,6 +126,11 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 			l := newLiveTable(t, o)
 			if exportNode {
 				l.makeExportNode()
+			}
+
+			var changeRun func()
+			if regular {
+				changeRun = l.regularChanges()
 			}
 
 			var pins []pinned
@@ -110,7 +146,11 @@ func TestEveryInstantMatchesTheModel(t *testing.T) {
 						p.drops = rand.New(rand.NewPCG(seed, 1))
 					}
 				}
-				l.churn(random)
+				if regular && random.IntN(2) == 0 {
+					changeRun()
+				} else {
+					l.churn(random)
+				}
 				at := l.pin([]func(){nil, func() { l.put(l.ledger.Row(l.anyID(random), 7)) }}[random.IntN(2)])
 				pins, files[at.ts] = append(pins, at), l.want(at, format)
 				for _, hash := range l.hashPieces(at.ts, format, files[at.ts]) {
