@@ -50,6 +50,27 @@ The manual's recipes could have sent a SHA-256. They check only the checksum, th
 
 **Cost.** It now reads the cluster's rows. So its snapshot has the usual lease of eight hours in place of ten minutes, and lasts that long if the command is killed.
 
+## The names of parts
+
+**How it showed.** The parts of two slices of one instant had the same names and lengths. A tool that synchronises folders would keep the former slice's, and shards of `pull` would take each other's for one copy. Neither was tried.
+
+**Fix.** From cluster version 7, a measured export's names have 32 bits of a hash of its recipe and the cluster's id in place of its checksum. The slice's id would not do, since it changes with the secret, while names must last as long as their export.
+A first try hashed the parts' own hashes. Two tests failed at once, since parts are served by name before the last is listed.
+
+**Cost.** Each such export has four more bytes in the catalog.
+
+## What was left as it is
+
+| Use | Why it stays |
+|---|---|
+| A piece from an observer or a voter, and a restore's check of its tables | The rows come from a replica at the instant, or from files with a SHA-256. The totals only reject. |
+| Cached pieces, `--base`, `--since` and continuous backups | They go by versions or digests. |
+| Retiring a range, and looking up the changes since an instant | They go by a count of rows, which is exact. |
+| `load`'s recognising a file as an export | A file of an export's length and checksum is at least no cut one, and its rows are loaded as they are. |
+| A range's sum of versions | Each timestamp is mixed before it is added. Runs of 1 to 100,000 rows, with one timestamp or with rising ones, gave no two equal sums in two million places, from each of three starts and with each of three steps. |
+
 ## Tests
 
-`client.TestEqualTotalsDoNotMakeTwoExportsOneFile`, `week.TestATargetFollowsAGrantWhoseRowsHaveTheSameChecksum`, `week.TestPostgreSQLKeepsNoWrongRowsThatHaveTheRightChecksum`, `e2e.TestChangesAreToldOnlyFromAProvedBase` and `following.TestVerifyFindsADifferenceThatCancelsInTheChecksum`.
+`client.TestEqualTotalsDoNotMakeTwoExportsOneFile`, `week.TestATargetFollowsAGrantWhoseRowsHaveTheSameChecksum`, `week.TestPostgreSQLKeepsNoWrongRowsThatHaveTheRightChecksum`, `e2e.TestChangesAreToldOnlyFromAProvedBase`, `meta.TestSlicesWithEqualTotalsHaveOtherNamesForTheirParts` and `following.TestVerifyFindsADifferenceThatCancelsInTheChecksum`.
+
+`export.TestEveryInstantMatchesTheModel` has two new seeds, in which a run of ids changes between two values that cancel. With a shortcut planted in the cache that keeps a piece whose totals are unchanged, both fail, while four of the older seeds that were tried still pass.

@@ -262,6 +262,8 @@ type Export struct {
 	Source *base.SourcePosition `msg:",omitempty" since:"6"`
 	// Borrowed says that it is of a round's snapshot, and that the backup did not ask for it.
 	Borrowed bool `msg:",omitempty" since:"7"`
+	// PartsHash is in the names of a measured export's parts, unless it is zero. See [Export.PartName].
+	PartsHash uint32 `msg:",omitempty" since:"7"`
 }
 
 // ExportSpec asks for an export.

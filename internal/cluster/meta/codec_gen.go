@@ -7919,8 +7919,8 @@ func (z *Expiry) Msgsize() (s int) {
 func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(38)
-	var zb0001Mask uint64 /* 38 bits */
+	zb0001Len := uint32(39)
+	var zb0001Mask uint64 /* 39 bits */
 	_ = zb0001Mask
 	if z.TakenAt == (time.Time{}) {
 		zb0001Len--
@@ -7997,6 +7997,10 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Borrowed == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
+	}
+	if z.PartsHash == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -8248,6 +8252,11 @@ func (z *Export) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Borrowed"
 			o = append(o, 0xa8, 0x42, 0x6f, 0x72, 0x72, 0x6f, 0x77, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Borrowed)
+		}
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+			// string "PartsHash"
+			o = append(o, 0xa9, 0x50, 0x61, 0x72, 0x74, 0x73, 0x48, 0x61, 0x73, 0x68)
+			o = msgp.AppendUint32(o, z.PartsHash)
 		}
 	}
 	return
@@ -8617,6 +8626,12 @@ func (z *Export) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Borrowed")
 				return
 			}
+		case "PartsHash":
+			z.PartsHash, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PartsHash")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8653,7 +8668,7 @@ func (z *Export) Msgsize() (s int) {
 	} else {
 		s += z.Source.Msgsize()
 	}
-	s += 9 + msgp.BoolSize
+	s += 9 + msgp.BoolSize + 10 + msgp.Uint32Size
 	return
 }
 

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -16,6 +17,9 @@ import (
 
 // MaxReportedParts keeps a report within [PageBytes], however long the keys are.
 const MaxReportedParts = 32
+
+// partsHashSince is the version from which a measured export has an [Export.PartsHash].
+const partsHashSince base.Version = 7
 
 // PartsID is everything that an export's parts depend on.
 type PartsID struct {
@@ -72,8 +76,9 @@ func (e *Export) FormatName() string { return e.Encoder.FormatName(e.Format) }
 
 // PartName returns the file name of a measured export's part. Names sort in key order.
 // They differ between instants and slices, since tools that synchronise folders keep a file that has the same name and length.
+// Two slices of regular rows often have the same checksum, so a slice's names have a hash of its recipe in place of that.
 func (e *Export) PartName(number int) string {
-	return fmt.Sprintf("part-%07d-%s-%08x.%s", number, e.TS, uint32(e.Size.Checksum), e.FormatName())
+	return fmt.Sprintf("part-%07d-%s-%08x.%s", number, e.TS, cmp.Or(e.PartsHash, uint32(e.Size.Checksum)), e.FormatName())
 }
 
 // PartNumber is the inverse of [Export.PartName]. It does not say that there are so many parts.
@@ -149,13 +154,17 @@ func (m *Machine) sharerOfParts(e *Export) *Export {
 	return find(m.Catalog.Exports, func(o Export) bool { return o.Ended == "" && o.PartsID() == id })
 }
 
-// shareParts gives a new export the parts that another has.
+// shareParts gives a new export the names of its parts, and the parts that another has.
 func (m *Machine) shareParts(e *Export) {
 	if e.Encoder == "" {
 		return
 	}
 	if other := m.sharerOfParts(e); other != nil {
-		e.Parts, e.Size.Bytes = other.Parts, other.Size.Bytes
+		e.Parts, e.Size.Bytes, e.PartsHash = other.Parts, other.Size.Bytes, other.PartsHash
+	} else if e.Recipe != nil && m.Format >= partsHashSince {
+		// Partners are not shown the cluster's id, so they cannot test guesses at their grants' conditions.
+		sum := sha256.Sum256([]byte("parts of " + m.Catalog.Cluster + string(e.Recipe.ID)))
+		e.PartsHash = binary.BigEndian.Uint32(sum[:])
 	}
 }
 

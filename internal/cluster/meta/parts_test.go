@@ -87,6 +87,23 @@ func TestProgressThroughPartsReleasesTheTablesSections(t *testing.T) {
 	}
 }
 
+func TestSlicesWithEqualTotalsHaveOtherNamesForTheirParts(t *testing.T) {
+	for format, alike := range map[base.Version]bool{partsHashSince - 1: true, partsHashSince: false} {
+		r := newRig(t)
+		r.Format = format
+		r.pin(snapshot("s"), parquetClaim("a", "", whereID("!=", "1")), parquetClaim("b", "", whereID("!=", "2")))
+		for _, id := range []ExportID{"a", "b"} {
+			r.expect("", measurement(*r.exportNamed(id)))
+			r.expect("", r.partsReport(id, 0, 4))
+		}
+		r.expect("", Command{Claim: new(parquetClaim("again", "s", whereID("!=", "1")))})
+		a, b := r.exportNamed("a"), r.exportNamed("b")
+		must.Equal(t, "their totals", a.Size, b.Size)
+		must.Equal(t, "their names are alike", a.PartName(0) == b.PartName(0), alike)
+		must.Equal(t, "the name in another export of one slice", r.exportNamed("again").PartName(0), a.PartName(0))
+	}
+}
+
 func TestOnlyAPartsOwnNameGivesItsNumber(t *testing.T) {
 	e := Export{TS: 77, Encoder: base.Parquet, Size: base.Size{Checksum: 0xab}}
 	for name, want := range map[string]bool{
