@@ -19,11 +19,23 @@ Each reading was also brought forward from when the leader *took in* its heartbe
 | **Bring each reading forward from the node's own count of the cluster's time** | Heartbeats have both already, so nodes of 0.6 take part, and nothing waits. |
 
 **Fix.** A node's count starts from a briefing that took time to arrive, so it lags if anything. The reading is then late by that transit, which is the safe side, however long the heartbeat took.
-Of the voters' readings, the leader passes over as many of the earliest as may be wrong. A pin waits, and in the end gets 503, while it has no more readings than that.
+The date is the earliest that most voters' readings have not passed. A pin waits, and in the end gets 503, while too few have been heard.
 Schedules fire by a time that most voters have reached, and no other node's clock counts.
 
-**What it costs.** If one voter of three has been down since the term began, and another's clock is ahead, instants are dated ahead, and scheduled snapshots count as late. Two clocks cannot say which is right, and an early date is a wrong answer.
+**What it costs.** If one voter of three is down, and another's clock is ahead, instants are dated ahead, and scheduled snapshots count as late. Two clocks cannot say which is right, and an early date is a wrong answer.
 A backup prunes by the earlier of that date and its own clock, so it deletes nothing for this.
 
 **Tests.** `control.TestAnInstantIsNotDatedEarlyByASlowHeartbeatNorByANodeThatDoesNotVote` pins through a real leader. `control.TestNoMinorityOfWrongClocksDatesAnInstantEarly` tries every mix of right, wrong and silent voters, up to five.
 They replace the two tests of the deleted rule.
+
+## One voter's clock, with another voter stopped
+
+A second model-run tester found two more, on the build before that fix. Each takes one clock of three that goes back while another node is stopped.
+
+| How it showed | Runs | Fix |
+|---|---|---|
+| With a clock 15 s behind, a snapshot had a write from 8 s after its time, and passed as on time. | 3 of 3 | The rule above, which takes the later of two readings. Its first form took the earlier of a pair, since the fault model lets neither be wrong, and still failed: a group of three becomes a pair while a node is down. |
+| With a clock a day behind, a schedule took yesterday's snapshot again, with today's rows. | 2 of 2 | A schedule starts over only if the latest time that a right clock may show is over three hours before its last. |
+
+We had taken one reading of the clocks to be safe for every question. The earliest is safe for "has this time come?", and only the latest for "has it not?". Reading for that mistake found a third place:
+a schedule's name meant the previous night for as long as the slow clock had not reached the next. It now gets 503. `control.TestAClockThatGoesBackNeitherRepeatsANightNorPassesOffAnEarlierOne` has both.

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -26,6 +27,8 @@ const (
 	// That does not apply to a schedule that fires more often than oftenEvery, since a firing is then near much of the time.
 	earlyBy, oftenEvery = 2 * time.Second, time.Minute
 )
+
+var errClocksDiffer = errors.New("the voters' clocks differ on whether its time has come")
 
 // runSchedules takes each schedule's snapshots until the term ends. It keeps nothing that the next leader needs.
 func (l *Leader) runSchedules() {
@@ -111,9 +114,12 @@ func (l *Leader) takeScheduled(s *meta.Schedule, due, now time.Time) error {
 func (l *Leader) upcoming(name string) (s *meta.Schedule, due, now time.Time, err error) {
 	s = l.schedule(name)
 	now, known := l.wallClock()
-	if s == nil || !known || l.now() == 0 {
+	latest, dated := l.dateOf(l.now(), l.voters())
+	if s == nil || !known || !dated {
 		return s, time.Time{}, time.Time{}, nil
 	}
+	// A time that has fired has passed, unless no right clock can show it. Otherwise one clock that went back would have it fire again.
+	now = later(now, slices.MinFunc([]time.Time{s.Last, latest}, time.Time.Compare))
 	times, err := timetable.Parse(s.Cron, s.TimeZone)
 	if err == nil {
 		due = times.Upcoming(s.Last, now)
@@ -162,6 +168,8 @@ func (l *Leader) snapshotFor(ctx context.Context, c meta.Claim) (string, *base.E
 			err = l.tryFiring(ctx, s.Name)
 		case schedule != "":
 			return snapshotAt(s, named, now, c)
+		case s.Last.Equal(asked.Last) && l.mayHaveCome(due):
+			err = errClocksDiffer
 		default:
 			return l.latestSnapshot(s, due, now, c)
 		}
@@ -181,6 +189,12 @@ func (l *Leader) snapshotFor(ctx context.Context, c meta.Claim) (string, *base.E
 			return "", refusal
 		}
 	}
+}
+
+// mayHaveCome reports whether a right clock may be well past a time that most clocks have not been seen to reach.
+func (l *Leader) mayHaveCome(due time.Time) bool {
+	latest, _ := l.dateOf(l.now(), l.voters())
+	return latest.Sub(due) > meta.Agreement
 }
 
 // snapshotAt returns the name of a schedule's snapshot for a time that is not due just now. The time may be in any zone.

@@ -39,6 +39,38 @@ func TestASchedulesNameNeverMeansAnEarlierNight(t *testing.T) {
 	must.Equal(t, "an earlier night by its own name", codeOf(r.ask(exportOf("e", "t", "nightly@2030-01-02T00:00:00Z"))), "")
 }
 
+// With a voter away, the earliest of the others' clocks is all that most are known to have reached.
+func TestAClockThatGoesBackNeitherRepeatsANightNorPassesOffAnEarlierOne(t *testing.T) {
+	r := newLeaderRig(t)
+	r.startPinning()
+	r.addTable("t", 1)
+	night := time.Date(2030, 1, 3, 0, 0, 0, 0, time.UTC)
+	r.apply(meta.Command{CreateSchedule: &meta.Schedule{
+		Name: "nightly", Tables: []string{"t"}, Cron: "@daily", TimeZone: "UTC", Lease: time.Hour, Created: night.AddDate(0, 0, -3),
+	}})
+	show := func(right, earliest time.Time) {
+		r.report(right, meta.Load{})
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.nodes[1].wall = earliest
+	}
+	show(night, night)
+	must.Equal(t, "the night", r.ask(exportOf("a", "t", "nightly")).Export.Snapshot, "nightly@2030-01-03T00:00:00Z")
+
+	show(night.Add(time.Hour), night.AddDate(0, 0, -1))
+	must.Do(r.tryFiring(t.Context(), "nightly"))
+	must.Equal(t, "the last time while one clock is a day behind", r.schedule("nightly").Last.UTC(), night)
+
+	next := night.AddDate(0, 0, 1)
+	show(next.Add(time.Minute), next.Add(-time.Minute))
+	must.Equal(t, "its name while the next may be due", codeOf(r.ask(exportOf("b", "t", "nightly"))), base.Unavailable)
+	must.Equal(t, "that night's own name", codeOf(r.ask(exportOf("b", "t", "nightly@2030-01-03T00:00:00Z"))), "")
+
+	show(night.AddDate(0, 0, -1), night.AddDate(0, 0, -1))
+	must.Do(r.tryFiring(t.Context(), "nightly"))
+	must.Equal(t, "the last time once all clocks have been set back", r.schedule("nightly").Last.UTC(), night.AddDate(0, 0, -1))
+}
+
 func TestAnExportWaitsForTheFirstNightOfAScheduleThatIsNew(t *testing.T) {
 	night := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	for cron, want := range map[string]bool{"@daily": true, "* * * * *": true, "@every 10s": false} {

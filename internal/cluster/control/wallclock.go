@@ -28,9 +28,9 @@ func (l *Leader) recordDating(hb *Heartbeat, losses uint32) {
 	}
 }
 
-// dateOf returns a time of day that a right clock had not passed at some moment of the cluster's time, or false if too few of the voters have been heard.
+// dateOf returns the earliest time of day that most voters' clocks had not passed at some moment of the cluster's time, or false if too few have been heard.
 // An instant that was dated too early would pass for one that was on time, or give a restore writes from after the time that it asks for.
-// So it goes by when each clock was read, and not by when the heartbeat came, and passes over as many readings as may be wrong.
+// So it goes by when each clock was read, and not by when the heartbeat came.
 func (l *Leader) dateOf(moment base.Time, voters []base.NodeID) (time.Time, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -40,12 +40,12 @@ func (l *Leader) dateOf(moment base.Time, voters []base.NodeID) (time.Time, bool
 			readings = append(readings, r.dating.wall.Add(moment.Sub(r.dating.at)))
 		}
 	}
-	wrong := (len(voters) - 1) / 2
-	if len(readings) <= wrong {
+	most := len(voters)/2 + 1
+	if len(readings) < most {
 		return time.Time{}, false
 	}
 	slices.SortFunc(readings, time.Time.Compare)
-	return readings[wrong], true
+	return readings[most-1], true
 }
 
 // timekeepers counts the storage nodes that could still tell the time.

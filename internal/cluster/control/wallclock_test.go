@@ -88,7 +88,7 @@ func TestNoMinorityOfWrongClocksDatesAnInstantEarly(t *testing.T) {
 			moment := r.now()
 			date, known := r.dateOf(moment, voters)
 			switch off := date.Sub(rightTime(moment)); {
-			case 2*(count[behind]+count[ahead]) >= len(voters):
+			case 2*count[behind] > len(voters): // half may be behind, since a group of three becomes a pair while a node is down
 			case !known && 2*count[silent] < len(voters):
 				t.Errorf("%v gives no date, though most voters were heard", count)
 			case known && off < 0, 2*count[right] > len(voters) && off != 0:
