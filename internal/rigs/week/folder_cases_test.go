@@ -180,3 +180,30 @@ func TestWithoutLocksALaterSyncTakesOverAndTheEarlierHarmsNothing(t *testing.T) 
 	}
 	b.holds(want)
 }
+
+func TestATextFilesNameChangesWithItsRowsAndItsAliasDoesNot(t *testing.T) {
+	b := newBooks(t, 40)
+	for ending, flags := range map[string][]string{"csv": {"--format", "csv"}, "ndjson.zst": {"--format", "ndjson", "--zstd"}} {
+		args, alias := append(flags, "books", "accounts", "--keep", "1"), "books/current/accounts."+ending
+		b.sync(0, args...)
+		file := strings.TrimSpace(b.shell("ls books/current/accounts/*." + ending))
+		b.shell("cmp " + file + " " + alias)
+		b.trade()
+		b.sync(0, args...)
+		b.shell("test ! -e " + file + "; test $(ls books/copies | wc -l) = 1")
+
+		b.shell("rm " + alias + "; echo mine > " + alias + "; if tidemark verify books; then exit 1; fi")
+		must.Equal(t, "up to date with another file as its alias", b.sync(0, args...).UpToDate, false)
+		b.shell("tidemark verify books")
+	}
+}
+
+func TestATableMayHaveTheNameOfAFileInAFolderOfText(t *testing.T) {
+	b := newBooks(t, 4)
+	for _, table := range []string{"accounts.csv", "manifest.json"} {
+		b.load(table, "id", "id:int64", `{"id":1}`)
+	}
+	b.key = b.cluster.AdminKey()
+	b.sync(0, "books", "accounts", "accounts.csv", "manifest.json", "--format", "csv")
+	b.shell("tidemark verify books; cd books/current; cmp accounts.csv@/* accounts.csv.csv; cmp accounts/* accounts.csv")
+}

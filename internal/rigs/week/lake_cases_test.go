@@ -46,9 +46,7 @@ func (l *lake) holdUp(n int64, is func(*http.Request) bool) (arrived chan struct
 
 // startElsewhere starts a sync as if on another machine, which shares no lock with this one.
 func (l *lake) startElsewhere(flags ...string) *running {
-	elsewhere := *l.rig
-	elsewhere.env = append(slices.Clone(l.env), "XDG_CACHE_HOME="+l.t.TempDir())
-	return elsewhere.start(append(l.args(), flags...)...)
+	return l.elsewhere().start(append(l.args(), flags...)...)
 }
 
 func (l *lake) says(o outcome, want string) {

@@ -41,3 +41,38 @@ func TestPostgreSQLKeepsWhatIsThePartnersWhenAllRowsAreReplaced(t *testing.T) {
 	d.says(0, "", "--adopt")
 	must.Equal(t, "the rows under another key", d.sql("SELECT id, mine FROM accounts"), "1|new")
 }
+
+func TestPostgreSQLsTriggersAndRulesNeverTakeARowThatStaysForDeletedOrNew(t *testing.T) {
+	d := newDatabase(newRig(t, 1, 4), "")
+	must.Do(d.admin.DeleteTable(t.Context(), "accounts"))
+	d.load("accounts", "id", "id:int64 name:string", `{"id":1,"name":"a"}`, `{"id":2,"name":"b"}`)
+	d.says(0, "")
+	d.sql(`ALTER TABLE accounts ADD CONSTRAINT once UNIQUE (name); CREATE TABLE notes AS SELECT id FROM accounts;
+		CREATE FUNCTION forget() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM notes; RETURN NULL; END'`)
+	d.write("accounts", `{"id":1,"name":"b"}`, `{"id":2,"name":"a"}`)
+	const onDelete = "CREATE TRIGGER f AFTER DELETE ON accounts FOR EACH ROW EXECUTE FUNCTION forget()"
+	for do, undo := range map[string]string{
+		onDelete: "DROP TRIGGER f ON accounts",
+		"CREATE TRIGGER f AFTER INSERT ON accounts EXECUTE FUNCTION forget()":                "DROP TRIGGER f ON accounts",
+		"CREATE RULE f AS ON DELETE TO accounts DO ALSO DELETE FROM notes WHERE id = OLD.id": "DROP RULE f ON accounts",
+	} {
+		d.sql(do)
+		d.says(7, `unique constraint "once"`)
+		must.Equal(t, "the notes after "+do, d.sql("TABLE notes"), "1 2")
+		d.sql(undo)
+	}
+
+	d.sql(onDelete + "; ALTER TABLE accounts DROP CONSTRAINT once, ADD UNIQUE (name) DEFERRABLE")
+	d.says(0, "")
+	must.Equal(t, "the rows that have notes", d.sql("SELECT * FROM accounts JOIN notes USING (id) ORDER BY id"), "1|b 2|a")
+
+	// A row that is altered during the download is mended alone.
+	d.write("accounts", `{"id":1,"name":"c"}`)
+	editor := d.connect()
+	d.sqlOn(editor, "BEGIN; UPDATE accounts SET name = 'mine' WHERE id = 2")
+	s := d.start(d.url)
+	await(t, "the sync to wait for the editor", func() bool { return d.sql("SELECT count(*) FROM pg_locks WHERE NOT granted") == "1" })
+	d.sqlOn(editor, "COMMIT")
+	s.ends(0)
+	must.Equal(t, "the rows that have notes in the end", d.sql("SELECT * FROM accounts JOIN notes USING (id) ORDER BY id"), "1|c 2|a")
+}

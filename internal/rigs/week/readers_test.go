@@ -81,7 +81,7 @@ from pyspark.sql import SparkSession
 spark = SparkSession.builder.master("local[1]").config("spark.ui.enabled", "false").getOrCreate()
 rows, none = ([row.asDict() for row in spark.read.parquet("books/current/" + t).collect()] for t in ("events", "none"))
 csv = lambda path: spark.read.csv(path, header=True, multiLine=True, escape='"')
-for text in csv("csv/current/events.csv"), csv("packed/current/events.csv.zst"), spark.read.json("ndjson/current/events.ndjson"):
+for text in csv("csv/current/events"), csv("csv/current/events.csv"), csv("packed/current/events.csv.zst"), spark.read.json("ndjson/current/events.ndjson"):
     assert [row.id for row in text.collect()] == [row["id"] for row in rows] and text.first().memo == rows[0]["memo"], text.collect()
 spark.stop()`)
 }

@@ -52,7 +52,7 @@ what TARGET lacks, waits for a snapshot that is due, outlasts any outage until i
 goes on after a kill. Readers see the earlier copy or the new one, and never a mixture.
 If TARGET is up to date, it does nothing.
 
-A folder has current/, a link to a whole copy: current/TABLE/*.parquet or current/TABLE.csv,
+A folder has current/, a link to a whole copy: current/TABLE/*.parquet or current/TABLE/*.csv,
 and current/manifest.json, by which 'tidemark verify TARGET' checks it.
 
 postgres://USER@HOST/DATABASE gets tables of the same names. They all change in one transaction,
@@ -88,7 +88,7 @@ Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the snapshot expired, 4 the deadl
 	flags.BoolVar(&s.zstd, "zstd", false, "compress CSV or NDJSON")
 	flags.StringVar(&s.deadline, "deadline", "", "give up after this long, such as 4h, or at the next such local `time`, such as 06:00")
 	flags.DurationVar(&s.maxAge, "max-age", 0, "take no snapshot that is older than this, but wait for one that is due")
-	flags.IntVar(&s.keep, "keep", 2, "how many copies a folder or a bucket keeps, with the current one")
+	flags.IntVar(&s.keep, "keep", 0, "how many copies a folder or a bucket keeps from now on, with the current one (default: as before, and at first 2)")
 	flags.BoolVar(&s.adopt, "adopt", false, "take the place of what no sync has made")
 	flags.StringVar(&s.then, "then", "", "a shell `command` to run once a new copy is in place")
 	flags.Var(&s.limitRate, "limit-rate", "most bytes a second to take from the network, such as 20MB")
@@ -150,13 +150,16 @@ func (s syncSummary) describe() string {
 
 // job checks the flags and turns them into a job that still lacks its client, target and callbacks.
 func (s *syncCommand) job(cmd *cobra.Command, tables []string, now time.Time) (job mirror.Job, err error) {
-	job = mirror.Job{Tables: tables, MaxAge: s.maxAge, BytesPerSecond: int64(s.limitRate)}
+	job = mirror.Job{Tables: tables, MaxAge: s.maxAge, Keep: s.keep, BytesPerSecond: int64(s.limitRate)}
 	if job.Request, err = s.request(cmd, ""); err != nil {
 		return job, err
 	}
 	given := cmd.Flags().Changed
 	if given("max-age") && s.maxAge <= 0 {
 		return job, usageErrorf("--max-age must be positive")
+	}
+	if given("keep") && s.keep < 1 {
+		return job, usageErrorf("--keep must be at least 1")
 	}
 	if given("deadline") {
 		if job.Deadline, err = parseDeadline(s.deadline, now); err != nil {
@@ -212,6 +215,8 @@ func (e syncError) Unwrap() error { return e.error }
 func (e syncError) exit() (int, client.Code) {
 	refusal, answered := errors.AsType[*client.Error](e)
 	switch {
+	case errors.Is(e, mirror.ErrThen):
+		return exitFailure, "then_failed"
 	case errors.Is(e, mirror.ErrDeadline):
 		return exitDeadline, "deadline_passed"
 	case errors.Is(e, mirror.ErrTooOld):
@@ -220,8 +225,6 @@ func (e syncError) exit() (int, client.Code) {
 		return exitUnfit, "target_unfit"
 	case errors.Is(e, mirror.ErrInUse):
 		return exitFailure, "target_in_use"
-	case errors.Is(e, mirror.ErrThen):
-		return exitFailure, "then_failed"
 	case !answered:
 		return exitFailure, "failed"
 	case refusal.Code == client.Unauthorized, refusal.Code == client.Forbidden:

@@ -18,8 +18,6 @@ import (
 // connectionString matches libpq's other way to name a database, which would otherwise become a folder with a password in its name.
 var connectionString = regexp.MustCompile(`^\s*(host|hostaddr|port|dbname|user|password|service|sslmode)\s*=`)
 
-var errKeep = usageErrorf("--keep must be at least 1")
-
 // target returns the place that sync's first argument names. It opens nothing yet.
 func (s *syncCommand) target(cmd *cobra.Command, location string, notify func(string)) (mirror.Target, error) {
 	if connectionString.MatchString(location) {
@@ -54,19 +52,14 @@ func (s *syncCommand) lakeTarget(location string, notify func(string)) (mirror.T
 		return nil, usageErrorf("%v", err)
 	} else if s.zstd || s.format != "" && s.format != "parquet" {
 		return nil, usageErrorf("a bucket gets Delta tables, which are Parquet: --zstd and other formats are for a folder")
-	} else if s.keep < 1 {
-		return nil, errKeep
 	}
-	return lake.New(location, lake.Options{Keep: s.keep, Adopt: s.adopt, Notify: notify, FileBytes: int64(s.fileSize)}), nil
+	return lake.New(location, lake.Options{Adopt: s.adopt, Notify: notify, FileBytes: int64(s.fileSize)}), nil
 }
 
 func (s *syncCommand) folderTarget(dir string, notify func(string)) (mirror.Target, error) {
-	options := folder.Options{Format: cmp.Or(s.format, "parquet"), Zstd: s.zstd, Keep: s.keep, Adopt: s.adopt, Notify: notify}
+	options := folder.Options{Format: cmp.Or(s.format, "parquet"), Zstd: s.zstd, Adopt: s.adopt, Notify: notify}
 	if options.Format == "parquet" && s.zstd {
 		return nil, usageErrorf("Parquet is compressed already: --zstd needs --format csv or ndjson")
-	}
-	if s.keep < 1 {
-		return nil, errKeep
 	}
 	if dir == "-" {
 		return nil, usageErrorf("sync cannot write to stdout: use pull -o -")

@@ -28,6 +28,9 @@ func (r *run) choose(ctx context.Context) (exports []client.Export, resumed bool
 	if err != nil {
 		return nil, false, err
 	}
+	if err := r.rememberKeep(ctx, tables); err != nil {
+		return nil, false, err
+	}
 	if exports, err = r.resume(ctx, offer, tables); exports != nil || err != nil {
 		return exports, true, err
 	}
@@ -188,7 +191,7 @@ func (r *run) endExports(ctx context.Context, delivered []client.Export, sums []
 	if failed.Load() {
 		r.memo.Delivered = r.isDelivered() || delivered != nil
 	} else {
-		r.memo = Memo{ThenAfter: r.memo.ThenAfter}
+		r.memo = Memo{ThenAfter: r.memo.ThenAfter, Keep: r.memo.Keep}
 	}
 	return r.Target.Note(ctx, r.memo)
 }

@@ -51,6 +51,8 @@ type Job struct {
 	BytesPerSecond int64
 	Deadline       time.Time     // zero for none
 	MaxAge         time.Duration // zero for any
+	// Keep is how many copies a [Keeper] keeps from now on, with the current one. Zero leaves that as it was.
+	Keep int
 	// Then, if set, is run on a new copy, while other syncs are still kept out. The deadline does not apply to it.
 	Then func(ctx context.Context, env []string) error
 
@@ -94,12 +96,12 @@ type run struct {
 // Run makes the target hold the job's tables.
 func (j Job) Run(ctx context.Context) (result Result, err error) {
 	r := &run{Job: j, patience: j.Client.NewPatience()}
-	defer func() { err = errors.Join(err, r.close()) }()
+	defer func() { err = errors.Join(err, j.Target.Close()) }()
 	if err := r.updateInTime(ctx); err != nil {
 		return Result{}, err
 	}
 	result = Result{Copy: r.held, Exports: r.delivered, UpToDate: r.held.ID == *r.found}
-	env, err := r.Target.Settle(ctx)
+	env, err := r.settle(ctx)
 	if err != nil {
 		return result, err
 	}
@@ -144,7 +146,7 @@ func (r *run) update(ctx context.Context) error {
 		case ok:
 			err, pause = setback.cause, min(max(setback.wait, firstPause), longestPause)
 		case errors.Is(err, ErrUnreachable), errors.Is(err, ErrInUse) && !r.Deadline.IsZero(): // without a deadline, cron's runs would pile up
-			_ = r.close() // it says no more than err
+			r.open = false
 		default:
 			return err
 		}
@@ -188,26 +190,19 @@ func (r *run) try(ctx context.Context) error {
 	return r.endExports(context.WithoutCancel(ctx), exports, sums) // the copy stands, whatever the time is
 }
 
-func (r *run) openTarget(ctx context.Context) (err error) {
+func (r *run) openTarget(ctx context.Context) error {
 	if r.open {
 		return nil
 	}
-	if r.held, r.memo, err = r.Target.Open(ctx); err != nil {
+	held, memo, err := r.Target.Open(ctx)
+	if err != nil {
 		return err
 	}
-	r.open = true
+	r.held, r.memo, r.open = held, memo, true
 	if r.found == nil {
 		r.found = new(r.held.ID)
 	}
 	return nil
-}
-
-func (r *run) close() error {
-	if !r.open {
-		return nil
-	}
-	r.open = false
-	return r.Target.Close()
 }
 
 // deliver makes the target hold the exports, unless it does already.
@@ -290,20 +285,4 @@ func (r *run) afterFailure(ctx context.Context, exports []client.Export, resumed
 		return setback{cause: cause}
 	}
 	return cause
-}
-
-// runThen runs the command if it is owed.
-func (r *run) runThen(ctx context.Context, env []string) (ran bool, _ error) {
-	if r.Then == nil || r.memo.ThenAfter == nil {
-		return false, nil
-	}
-	ran = *r.memo.ThenAfter != r.held.ID
-	if ran {
-		env = append(env, "TIDEMARK_SNAPSHOT="+r.held.Snapshot, "TIDEMARK_SNAPSHOT_TS="+r.held.SnapshotTS.String())
-		if err := r.Then(ctx, env); err != nil {
-			return true, fmt.Errorf("%w: %w", ErrThen, err)
-		}
-	}
-	r.memo.ThenAfter = nil
-	return ran, r.Target.Note(context.WithoutCancel(ctx), r.memo)
 }

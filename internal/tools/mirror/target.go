@@ -12,7 +12,7 @@ import (
 )
 
 // Target is a place that holds a copy of some tables. A [Job] calls Open, then the other methods one at a time, and then Close.
-// After an error that is [ErrUnreachable] or [ErrInUse] it may begin again with Open.
+// After an error that is [ErrUnreachable] or [ErrInUse] it may call Open again, with no Close before. It calls Close even if Open has failed.
 type Target interface {
 	// Format names the text that the target takes: "csv" or "ndjson".
 	Format() string
@@ -28,8 +28,23 @@ type Target interface {
 	Take(ctx context.Context, order *Order) (Copy, error)
 	// Settle removes what the copy that the target holds has made needless, and returns variables for the command of --then, as NAME=value.
 	// It is called at the end of every run that succeeds, whether or not that has published anything.
-	Settle(ctx context.Context) (env []string, err error)
+	// A [Keeper] leaves so many copies, with the current one.
+	Settle(ctx context.Context, keep int) (env []string, err error)
+	// Lend has the processes that start before end is called keep other syncs out too. Unless end takes that back, they do so for as long as any of them lives.
+	Lend() (end func(takeBack bool), err error)
 	Close() error
+}
+
+// Keeper is a [Target] that keeps earlier copies.
+type Keeper interface {
+	// HasMoreThan reports whether keeping only so many would remove any, of the tables that it holds or of some others.
+	HasMoreThan(ctx context.Context, copies int, tables []string) (bool, error)
+}
+
+// Session is a [Target] that keeps other machines' syncs out only for as long as a connection lasts.
+type Session interface {
+	// Ping fails if the target must be opened again.
+	Ping(ctx context.Context) error
 }
 
 // A target's errors wrap these.
@@ -40,8 +55,8 @@ var (
 	ErrUnreachable = errors.New("the target cannot be reached")
 	// ErrUnfinished comes with another error, and says that the target has the new rows all the same.
 	ErrUnfinished = errors.New("the new rows are in place, but the new tables and columns lack their names until the next run")
-	// ErrInUse says that another sync has the target open.
-	ErrInUse = errors.New("another tidemark sync is writing the target")
+	// ErrInUse says that another sync has the target open, or has left its command running.
+	ErrInUse = errors.New("another tidemark sync or its command is using the target")
 )
 
 // Copy describes some tables at one instant. A target stores it with them.
@@ -123,6 +138,8 @@ type Memo struct {
 	Delivered bool `json:"delivered,omitempty"`
 	// ThenAfter, unless it is nil, says that the command of --then is owed once the target holds a copy with any other ID.
 	ThenAfter *string `json:"then_after,omitempty"`
+	// Keep is how many copies stay, or zero if that is not known.
+	Keep int `json:"keep,omitempty"`
 }
 
 // Order is a copy that a target is to take.

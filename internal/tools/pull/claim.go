@@ -1,20 +1,15 @@
 package pull
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"regexp"
-	"time"
 
-	"github.com/gofrs/flock"
+	"github.com/quarrytide/tidemark/internal/system/filelock"
 )
-
-// lockGrace is how long to wait for the lock of a run that has just been killed, which holds it until its last sync returns.
-const lockGrace = 2 * time.Second
 
 var tokenPattern = regexp.MustCompile(`^[A-Z2-7]{8}$`)
 
@@ -30,17 +25,18 @@ var tokenPattern = regexp.MustCompile(`^[A-Z2-7]{8}$`)
 type claim struct {
 	paths paths
 	token string
-	lock  *flock.Flock
+	lock  filelock.Lock
 }
 
 func newClaim(p paths) (*claim, error) {
-	c := &claim{paths: p, token: rand.Text()[:8], lock: flock.New(p.lock)}
-	if c.lockedOut() {
+	c := &claim{paths: p, token: rand.Text()[:8]}
+	taken := c.lock.Take(p.lock)
+	if !taken {
 		return nil, inUseError(p.target)
 	}
 	last, _ := os.ReadFile(p.owner) // if it cannot be read, the write says why
 	if err := os.WriteFile(p.owner, []byte(c.token), 0o666); err != nil {
-		c.unlock()
+		c.lock.Release()
 		return nil, fmt.Errorf("cannot write beside %s: %w", p.target, err)
 	}
 	if tokenPattern.Match(last) {
@@ -53,24 +49,6 @@ func newClaim(p paths) (*claim, error) {
 type inUseError string
 
 func (e inUseError) Error() string { return "another tidemark pull is writing " + string(e) }
-
-// lockedOut takes the lock, unless another run is known to hold it. A file system without locks keeps nobody out.
-func (c *claim) lockedOut() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), lockGrace)
-	defer cancel()
-	for ctx.Err() == nil {
-		if _, err := c.lock.TryLockContext(ctx, lockGrace/100); err != nil {
-			return errors.Is(err, context.DeadlineExceeded)
-		}
-		// The last holder removes the file, and a lock on a removed file keeps nobody out.
-		held, _ := c.lock.Stat()
-		if named, _ := os.Stat(c.paths.lock); os.SameFile(held, named) {
-			return false
-		}
-		_ = c.lock.Unlock()
-	}
-	return false
-}
 
 // check fails once another run has claimed the target, even if that run has finished since.
 func (c *claim) check() error {
@@ -90,10 +68,5 @@ func (c *claim) release() {
 	if c.check() == nil {
 		_ = os.Remove(c.paths.owner)
 	}
-	c.unlock()
-}
-
-func (c *claim) unlock() {
-	_ = os.Remove(c.paths.lock)
-	_ = c.lock.Unlock()
+	c.lock.Release()
 }

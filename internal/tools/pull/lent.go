@@ -113,5 +113,8 @@ func (c *Claim) Write(data []byte) error {
 	return c.run.writeDurably(p.target, p.newState(c.run.claim.token), data, 0o666)
 }
 
+// Lend is [filelock.Lock.Lend] for the claim's lock.
+func (c *Claim) Lend() (end func(takeBack bool), _ error) { return c.run.claim.lock.Lend() }
+
 // Release gives the claim up.
 func (c *Claim) Release() { c.run.claim.release() }

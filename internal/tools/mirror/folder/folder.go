@@ -1,7 +1,7 @@
 // Package folder is the target of a sync that keeps files.
 //
 //	current -> copies/NAME
-//	copies/NAME/manifest.json, and TABLE/FILE.parquet or TABLE.csv
+//	copies/NAME/manifest.json, and TABLE/FILE.parquet or TABLE/FILE.csv with its alias TABLE.csv
 //	.sync/  the memo, the claim, unfinished downloads, and drafts of a copy and of the link
 //
 // A copy is whole and synced before it enters copies/, and never changes there. One rename of a link then publishes it.
@@ -41,8 +41,6 @@ const (
 type Options struct {
 	Format string // parquet, csv or ndjson
 	Zstd   bool
-	// Keep is how many copies stay, with the current one.
-	Keep int
 	// Adopt lets a copy take the place of a current that no sync has made.
 	Adopt  bool
 	Notify func(message string)
@@ -74,6 +72,7 @@ func (t *Target) Format() string {
 
 // Open implements [mirror.Target].
 func (t *Target) Open(context.Context) (_ mirror.Copy, memo mirror.Memo, err error) {
+	_ = t.Close()                              // it never fails
 	if _, err := t.currentName(); err != nil { // before anything is made in somebody else's folder
 		return mirror.Copy{}, memo, err
 	}
@@ -85,9 +84,7 @@ func (t *Target) Open(context.Context) (_ mirror.Copy, memo mirror.Memo, err err
 	} else if t.claim == nil {
 		return mirror.Copy{}, memo, fmt.Errorf("%w, %s", mirror.ErrInUse, t.dir)
 	}
-	if memo, err = t.load(); err != nil {
-		t.claim.Release()
-	}
+	memo, err = t.load()
 	return t.held.copy(), memo, err
 }
 
@@ -175,6 +172,9 @@ func (t *Target) isIntact(ctx context.Context, e Entry) bool {
 		return intact
 	}
 	err := pull.CheckSHA256(ctx, t.copyDir(t.name)+e.File, e.SHA256)
+	if err == nil {
+		err = e.checkAlias(ctx, t.copyDir(t.name))
+	}
 	if err != nil && ctx.Err() == nil {
 		t.options.Notify(fmt.Sprintf("writing table %q afresh, because its file has been altered: %v", e.Table.Table, err))
 	}
@@ -185,8 +185,8 @@ func (t *Target) isIntact(ctx context.Context, e Entry) bool {
 func (t *Target) copyDir(name string) string { return t.dir + copiesDir + name + "/" }
 
 // Settle implements [mirror.Target]. What it cannot remove costs only space.
-func (t *Target) Settle(context.Context) (env []string, _ error) {
-	needless, listErr := t.needless()
+func (t *Target) Settle(_ context.Context, keep int) (env []string, _ error) {
+	needless, listErr := t.needless(keep)
 	if err := t.claim.Check(); err != nil {
 		return nil, err
 	}
@@ -204,8 +204,14 @@ func (t *Target) Settle(context.Context) (env []string, _ error) {
 	return []string{"TIDEMARK_COPY=" + path}, err
 }
 
+// Lend implements [mirror.Target].
+func (t *Target) Lend() (end func(takeBack bool), _ error) { return t.claim.Lend() }
+
 // Close implements [mirror.Target].
 func (t *Target) Close() error {
-	t.claim.Release()
+	if t.claim != nil {
+		t.claim.Release()
+		t.claim = nil
+	}
 	return nil
 }

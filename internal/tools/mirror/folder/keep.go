@@ -5,6 +5,7 @@ package folder
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -60,11 +61,17 @@ func byRecency(copies map[string]Manifest, current string) (names []string) {
 	return names
 }
 
+// HasMoreThan implements [mirror.Keeper].
+func (t *Target) HasMoreThan(_ context.Context, copies int, _ []string) (bool, error) {
+	found, err := t.copies()
+	return len(byRecency(found, t.name)) > copies, err
+}
+
 // needless returns all but the most recent copies, by name. One that is gone, renamed or without its manifest does not count among those.
-func (t *Target) needless() (map[string]Manifest, error) {
+func (t *Target) needless(keep int) (map[string]Manifest, error) {
 	found, err := t.copies()
 	recent := byRecency(found, t.name)
-	for _, name := range recent[:min(t.options.Keep, len(recent))] {
+	for _, name := range recent[:min(keep, len(recent))] {
 		delete(found, name)
 	}
 	delete(found, t.name)
@@ -79,9 +86,10 @@ func (t *Target) remove(name string, m Manifest) error {
 	}
 	defer root.Close()
 	for _, e := range m.Tables {
-		err = errors.Join(err, unlessKept(root.Remove(e.File)))
-		if table := path.Dir(e.File); table != "." {
-			err = errors.Join(err, unlessKept(root.Remove(table)))
+		for _, file := range e.names() {
+			for ; file != "."; file = path.Dir(file) {
+				err = errors.Join(err, unlessKept(root.Remove(file)))
+			}
 		}
 	}
 	if err == nil && m.Name != "" {

@@ -28,8 +28,7 @@ func withNights(t *testing.T, nights ...int) *Target {
 }
 
 func nightsToRemove(target *Target, keep int) (nights []int) {
-	target.options.Keep = keep
-	needless := must.Get(target.needless())
+	needless := must.Get(target.needless(keep))
 	for night := range 10 {
 		if needless[nameOfNight(night)].Name != "" {
 			nights = append(nights, night)

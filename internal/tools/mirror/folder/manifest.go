@@ -29,10 +29,28 @@ type Manifest struct {
 // Entry describes a table's file.
 type Entry struct {
 	mirror.Table
-	Format     string `json:"format"`
-	File       string `json:"file"`
+	Format string `json:"format"`
+	File   string `json:"file"`
+	// Alias is a second name of a CSV or NDJSON file, which is the same in every copy.
+	Alias      string `json:"alias,omitempty"`
 	SHA256     string `json:"sha256"`      // of the file as it is stored
 	TextSHA256 string `json:"text_sha256"` // of the export that it holds
+}
+
+// names returns the paths that the file has within its copy.
+func (e Entry) names() []string {
+	if e.Alias == "" {
+		return []string{e.File}
+	}
+	return []string{e.File, e.Alias}
+}
+
+// checkAlias fails if the file's second name has come to mean other bytes.
+func (e Entry) checkAlias(ctx context.Context, dir string) error {
+	if e.Alias == "" || pull.SameFile(dir+e.File, dir+e.Alias) {
+		return nil
+	}
+	return pull.CheckSHA256(ctx, dir+e.Alias, e.SHA256)
 }
 
 func (m Manifest) copy() mirror.Copy {
@@ -77,15 +95,17 @@ func readManifest(dir string) (Manifest, error) {
 
 func decodeManifest(text []byte) (m Manifest, ok bool) {
 	ok = json.Unmarshal(text, &m) == nil && m.ID != "" && m.SnapshotTS != 0 && len(m.Tables) > 0
-	return m, ok && !slices.ContainsFunc(m.Tables, func(e Entry) bool { return !filepath.IsLocal(e.File) || e.SHA256 == "" })
+	return m, ok && !slices.ContainsFunc(m.Tables, func(e Entry) bool {
+		return !filepath.IsLocal(e.File) || e.Alias != "" && !filepath.IsLocal(e.Alias) || e.SHA256 == ""
+	})
 }
 
 // checkNoStrangers fails if a copy has a file that the manifest lacks, and that a reader would take for a table's.
 func (m Manifest) checkNoStrangers(dir string) error {
-	for _, pattern := range []string{"*/*.parquet", "*.parquet", "*.csv", "*.ndjson", "*.zst"} {
+	for _, pattern := range []string{"*/*.parquet", "*.parquet", "*.csv", "*.ndjson", "*.zst", "*/*.csv", "*/*.ndjson", "*/*.zst"} {
 		names, _ := fs.Glob(os.DirFS(dir), pattern) // only a bad pattern fails
 		for _, name := range names {
-			if !slices.ContainsFunc(m.Tables, func(e Entry) bool { return e.File == name || e.Table.Table == name }) {
+			if !slices.ContainsFunc(m.Tables, func(e Entry) bool { return slices.Contains(e.names(), name) || e.Table.Table == name }) {
 				return fmt.Errorf("%s is not in the manifest", dir+name)
 			}
 		}
@@ -139,5 +159,5 @@ func (e Entry) verify(ctx context.Context, dir string, instant client.Timestamp)
 	case got.SnapshotTS != "" && got.SnapshotTS != instant.String():
 		return fmt.Errorf("the footer of %s gives the snapshot_ts %.40q, not %s", e.File, got.SnapshotTS, instant)
 	}
-	return nil
+	return e.checkAlias(ctx, dir)
 }

@@ -62,11 +62,23 @@ func (t *Target) checkFit(c mirror.Copy) error {
 	return nil
 }
 
-// fileOf returns the path of a table's file within a copy. Readers of Parquet open a file several times, and so its name changes with its rows:
+// fileOf returns the path of a table's file within a copy. Readers may open a file several times, and so its name changes with its rows:
 // one that came by way of the link finds it missing, and never gets another file's bytes.
 func (t *Target) fileOf(instant client.Timestamp, table mirror.Table, sums pull.Sums) string {
 	if t.options.Format == "parquet" {
 		return fmt.Sprintf("%s/%s-%.16s.parquet", table.Table, instant, sums.Export)
+	}
+	dir, ending := table.Table, strings.TrimPrefix(t.aliasOf(table), table.Table)
+	if name := strings.ToLower(dir); strings.HasSuffix(name, ending) || name == client.ManifestName {
+		dir += "@" // a file may have its name, and no table has this
+	}
+	return fmt.Sprintf("%s/%s-%.16s%s", dir, instant, sums.Export, ending)
+}
+
+// aliasOf returns the name by which a table's text is found in any copy, by readers who open it once or have followed the link.
+func (t *Target) aliasOf(table mirror.Table) string {
+	if t.options.Format == "parquet" {
+		return ""
 	}
 	return pull.Job{Request: client.ExportRequest{Table: table.Table, Format: t.options.Format}, Container: t.container()}.FileName()
 }
@@ -107,7 +119,8 @@ func (t *Target) gather(ctx context.Context, order *mirror.Order, next *Manifest
 	for n, i := range lacking {
 		table, file := order.Copy.Tables[i], &staged[n]
 		next.Tables[i] = Entry{
-			Table: table, Format: t.options.Format, File: t.fileOf(next.SnapshotTS, table, file.Sums), SHA256: file.Sums.File, TextSHA256: file.Sums.Export,
+			Table: table, Format: t.options.Format, File: t.fileOf(next.SnapshotTS, table, file.Sums), Alias: t.aliasOf(table),
+			SHA256: file.Sums.File, TextSHA256: file.Sums.Export,
 		}
 		sources[i] = source{file.Path, file}
 	}
@@ -176,6 +189,9 @@ func fillDraft(ctx context.Context, dir string, m Manifest, sources []source) er
 		}
 		if staged := sources[i].staged; err == nil && staged != nil {
 			err = staged.MustBeAt(ctx, path)
+		}
+		if err == nil && e.Alias != "" {
+			err = linkOrCopy(path, dir+e.Alias)
 		}
 		if err == nil && parent != dir {
 			err = durable.SyncFolder(parent)

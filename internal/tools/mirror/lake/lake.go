@@ -3,6 +3,7 @@
 //	TABLE/_delta_log/                      a commit for each copy, and a checkpoint for every tenth
 //	TABLE/tidemark-VERSION-RANDOM.parquet  the rows of a span of keys
 //	.sync/NUMBER.json                      the memo, the copy and the files that await a commit: see state.go
+//	.sync/owed                             says that the command is owed, whatever the memo says
 //
 // A night first stores the files of all tables, which no reader sees, and then commits each table. Three rules keep a table whole, whoever else writes it:
 //
@@ -23,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrytide/tidemark/internal/system/bucket"
+	"github.com/quarrytide/tidemark/internal/system/filelock"
 	"github.com/quarrytide/tidemark/internal/tools/mirror"
 )
 
@@ -30,8 +32,6 @@ const tablesAtOnce = 8
 
 // Options say how a bucket holds its tables.
 type Options struct {
-	// Keep is how many copies of a table can be read, with the current one.
-	Keep int
 	// Adopt lets a copy take the place of a table that no sync has made.
 	Adopt  bool
 	Notify func(message string)
@@ -46,7 +46,9 @@ type Target struct {
 	run      string // tells this process's records from others'
 
 	bucket *bucket.Bucket
-	unlock func()
+	lock   filelock.Lock
+	// lent says that a command has been run on the target.
+	lent bool
 
 	number int64 // of this run's record; 0 before it has one
 
@@ -73,18 +75,20 @@ func (t *Target) Open(ctx context.Context) (_ mirror.Copy, _ mirror.Memo, err er
 			return mirror.Copy{}, mirror.Memo{}, explain(err)
 		}
 	}
-	if t.unlock, err = lockLocally(t.bucket.URL("")); err != nil {
+	if err := t.lockLocally(); err != nil {
 		return mirror.Copy{}, mirror.Memo{}, err
 	}
-	if err = t.claim(ctx); err != nil {
-		t.unlock()
+	err = t.oweIfTakenOver(ctx, t.claim(ctx))
+	if err == nil {
+		err = t.takeUpDebt(ctx)
 	}
 	return t.state.Copy, t.state.Memo, explain(err)
 }
 
 // Note implements [mirror.Target].
 func (t *Target) Note(ctx context.Context, memo mirror.Memo) error {
-	return explain(t.record(ctx, func(s *state) { s.Memo = memo }))
+	err := t.record(ctx, func(s *state) { s.Memo = memo })
+	return explain(t.oweIfTakenOver(ctx, err))
 }
 
 // Intact implements [mirror.Target]. It leaves it to Take to say what is wrong.
@@ -123,9 +127,15 @@ func eachTable(ctx context.Context, c mirror.Copy, do func(ctx context.Context, 
 	return group.Wait()
 }
 
+// Lend implements [mirror.Target].
+func (t *Target) Lend() (end func(takeBack bool), _ error) {
+	t.lent = true
+	return t.lock.Lend()
+}
+
 // Close implements [mirror.Target].
 func (t *Target) Close() error {
-	t.unlock()
+	t.lock.Release()
 	return nil
 }
 

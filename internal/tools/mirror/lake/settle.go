@@ -5,14 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/quarrytide/tidemark/internal/format/deltalog"
 )
 
 // Settle implements [mirror.Target]. What it fails to do costs only space and readers' time, and the next run tries again.
-func (t *Target) Settle(ctx context.Context) (env []string, _ error) {
-	err := t.tidy(ctx)
+func (t *Target) Settle(ctx context.Context, keep int) (env []string, _ error) {
+	err := t.tidy(ctx, keep)
 	if errors.Is(err, errTakenOver) {
 		return nil, err
 	} else if err != nil {
@@ -21,7 +23,7 @@ func (t *Target) Settle(ctx context.Context) (env []string, _ error) {
 	return []string{"TIDEMARK_COPY=" + t.bucket.URL("")}, context.Cause(ctx)
 }
 
-func (t *Target) tidy(ctx context.Context) error {
+func (t *Target) tidy(ctx context.Context, keep int) error {
 	held := t.state.Copy
 	tables := make([]*table, len(held.Tables))
 	err := eachTable(ctx, held, func(ctx context.Context, i int) (err error) {
@@ -39,7 +41,7 @@ func (t *Target) tidy(ctx context.Context) error {
 	failures := make([]error, len(tables)) // one table's must not hold the others back
 	_ = eachTable(ctx, held, func(ctx context.Context, i int) error {
 		if tab := tables[i]; tab.isOurs() && tab.altered == nil && tab.CheckWritable() == nil {
-			failures[i] = errors.Join(tab.shorten(ctx), tab.prune(ctx, t.options.Keep))
+			failures[i] = errors.Join(tab.shorten(ctx), tab.prune(ctx, keep))
 		}
 		return nil
 	})
@@ -59,8 +61,38 @@ func (t *Target) tidy(ctx context.Context) error {
 // isSpent reports whether no version from the latest on can have a file. See the package's rules.
 func isSpent(writtenFor, latest int64, inLatest bool) bool { return writtenFor <= latest && !inLatest }
 
-// prune removes the files that none of the last few copies has.
+// HasMoreThan implements [mirror.Keeper].
+func (t *Target) HasMoreThan(ctx context.Context, copies int, tables []string) (bool, error) {
+	names := slices.Clone(tables)
+	for _, held := range t.state.Copy.Tables {
+		names = append(names, held.Table)
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		var needless []string
+		tab, err := readTable(ctx, t.bucket, name)
+		if err == nil {
+			needless, err = tab.needless(ctx, copies)
+		}
+		if len(needless) > 0 || errors.Is(err, errDamaged) {
+			return true, nil
+		} else if err != nil {
+			return false, explain(err)
+		}
+	}
+	return false, nil
+}
+
 func (t *table) prune(ctx context.Context, keep int) error {
+	names, err := t.needless(ctx, keep)
+	if err != nil {
+		return err
+	}
+	return t.folder.Delete(ctx, names...)
+}
+
+// needless returns the files that none of the last few copies has.
+func (t *table) needless(ctx context.Context, keep int) ([]string, error) {
 	spent := map[string]bool{}
 	for name := range t.stored {
 		version, _ := versionOf(name)
@@ -71,9 +103,9 @@ func (t *table) prune(ctx context.Context, keep int) error {
 	for version, copies := t.Version, 1; copies < keep && version > 0 && len(spent) > 0; version-- {
 		actions, err := t.read(ctx, deltalog.CommitName(version), deltalog.DecodeCommit)
 		if errors.Is(err, fs.ErrNotExist) { // nothing then says which copies have the files, so they stay until enough copies follow the gap
-			return nil
+			return nil, nil
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 		for _, a := range actions {
 			if a.Remove != nil {
@@ -83,9 +115,5 @@ func (t *table) prune(ctx context.Context, keep int) error {
 			}
 		}
 	}
-	var names []string
-	for name := range spent {
-		names = append(names, name)
-	}
-	return t.folder.Delete(ctx, names...)
+	return slices.Collect(maps.Keys(spent)), nil
 }

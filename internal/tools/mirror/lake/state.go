@@ -15,8 +15,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/gofrs/flock"
-
 	"github.com/quarrytide/tidemark/internal/system/bucket"
 	"github.com/quarrytide/tidemark/internal/tools/mirror"
 )
@@ -25,6 +23,7 @@ const (
 	// No table's name begins with a dot.
 	stateFolder = ".sync/"
 	recordName  = stateFolder + "%020d.json"
+	debtName    = stateFolder + "owed"
 	// stateFormat changes if an older release must not go on from a record.
 	stateFormat = 1
 	claimTries  = 5
@@ -47,16 +46,39 @@ type state struct {
 }
 
 // lockLocally keeps out the other syncs of this user and machine, so that cron's do not take over from each other. They can do without it.
-func lockLocally(url string) (unlock func(), _ error) {
+func (t *Target) lockLocally() error {
 	dir, err := os.UserCacheDir()
 	if err != nil || os.MkdirAll(filepath.Join(dir, "tidemark"), 0o700) != nil {
-		return func() {}, nil //nolint:nilerr // see above
+		return nil //nolint:nilerr // see above
 	}
-	lock := flock.New(filepath.Join(dir, "tidemark", fmt.Sprintf("sync-%.16x.lock", sha256.Sum256([]byte(url)))))
-	if locked, err := lock.TryLock(); err == nil && !locked {
-		return nil, fmt.Errorf("%w, %s", mirror.ErrInUse, url)
+	url := t.bucket.URL("")
+	taken := t.lock.Take(filepath.Join(dir, "tidemark", fmt.Sprintf("sync-%.16x.lock", sha256.Sum256([]byte(url)))))
+	if !taken {
+		return fmt.Errorf("%w, %s", mirror.ErrInUse, url)
 	}
-	return func() { _ = lock.Close() }, nil // it goes with the process anyway
+	return nil
+}
+
+// oweIfTakenOver passes an error on. If that says that this run's command has run beside another sync, it first makes the command owed, which the memo can no longer do.
+func (t *Target) oweIfTakenOver(ctx context.Context, err error) error {
+	if !t.lent || !errors.Is(err, errTakenOver) {
+		return err
+	}
+	return errors.Join(err, t.bucket.Put(ctx, debtName, []byte(t.run)))
+}
+
+// takeUpDebt moves what [Target.oweIfTakenOver] has left into the memo. Whichever commands left it have ended before this run's begins.
+func (t *Target) takeUpDebt(ctx context.Context) error {
+	_, err := t.bucket.Get(ctx, debtName)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && t.lent {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := t.record(ctx, func(s *state) { s.Memo.ThenAfter = new("") }); err != nil {
+		return err
+	}
+	return t.bucket.Delete(ctx, debtName)
 }
 
 // records returns the numbers of those that there are, in order, after a 0.

@@ -75,6 +75,7 @@ func (t *Target) layoutOf(ctx context.Context, table mirror.Table) (layout, erro
 }
 
 // find returns nil if there is no such relation.
+// The catalog has the bits 4 and 8 for a trigger on INSERT and DELETE, and the types 3 and 4 for a rule on them. PostgreSQL's own trigger functions change no other row.
 func (t *Target) find(ctx context.Context, table, relation string) (*found, error) {
 	f := &found{columns: map[string]foundColumn{}}
 	var isTable bool
@@ -83,10 +84,13 @@ func (t *Target) find(ctx context.Context, table, relation string) (*found, erro
 	err := t.conn.QueryRow(ctx, `SELECT c.oid, relkind IN ('r', 'p'),
 			(SELECT conname FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p'),
 			EXISTS (WITH RECURSIVE family AS (SELECT c.oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = family.oid)
-				SELECT FROM pg_constraint WHERE confrelid IN (TABLE family) AND confdeltype IN ('c', 'n', 'd')),
+				SELECT FROM pg_constraint WHERE confrelid IN (TABLE family) AND confdeltype IN ('c', 'n', 'd')
+				UNION ALL SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+					WHERE tgrelid IN (TABLE family) AND tgtype & 12 <> 0 AND tgenabled <> 'D' AND pronamespace <> 'pg_catalog'::regnamespace
+				UNION ALL SELECT FROM pg_rewrite WHERE ev_class IN (TABLE family) AND ev_type IN ('3', '4') AND ev_enabled <> 'D'),
 			relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
 			(SELECT description FROM `+t.qualified(madeTable)+` WHERE name = $2 AND relation = c.oid)
-		FROM pg_class c WHERE c.oid = to_regclass($1)`, relation, table).Scan(&f.oid, &isTable, &primaryKey, &f.cascades, &f.hasHeirs, &description)
+		FROM pg_class c WHERE c.oid = to_regclass($1)`, relation, table).Scan(&f.oid, &isTable, &primaryKey, &f.reacts, &f.hasHeirs, &description)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return nil, nil

@@ -46,8 +46,8 @@ type found struct {
 	oid        uint32
 	columns    map[string]foundColumn // by their SQL
 	primaryKey string                 // the constraint's SQL, if there is one
-	// cascades says that deleting a row may delete or change rows that refer to it.
-	cascades bool
+	// reacts says that deleting or inserting a row may change other data, through a foreign key, a trigger or a rule. So a row that stays must not be replaced.
+	reacts bool
 	// hasHeirs says that other tables inherit from it, so that its statements reach their rows.
 	hasHeirs bool
 	// last is what a sync last put there, and lastLayout where. It is nil if no sync has.

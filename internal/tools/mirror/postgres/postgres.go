@@ -20,8 +20,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/quarrytide/tidemark/internal/system/filelock"
 	"github.com/quarrytide/tidemark/internal/tools/mirror"
-	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
 
 // Options say how a database is written.
@@ -40,8 +40,10 @@ type Target struct {
 	backend backend // the last that served this run
 	schema  string
 	held    mirror.Copy
-	workDir string      // ends with a slash
-	claim   *pull.Claim // of that folder
+	workDir string        // ends with a slash
+	lock    filelock.Lock // of that folder
+	// lent says that a command may still be running, for which the session must last.
+	lent bool
 }
 
 // New returns the target for a URL, as libpq takes it. It opens nothing yet.
@@ -55,6 +57,7 @@ func (t *Target) Format() string { return "ndjson" }
 
 // Open implements [mirror.Target].
 func (t *Target) Open(ctx context.Context) (_ mirror.Copy, memo mirror.Memo, err error) {
+	t.disconnect()
 	if err := t.connect(ctx); err != nil {
 		return mirror.Copy{}, memo, err
 	}
@@ -68,7 +71,8 @@ func (t *Target) Open(ctx context.Context) (_ mirror.Copy, memo mirror.Memo, err
 		err = t.showNew(ctx)
 	}
 	if err != nil {
-		return mirror.Copy{}, memo, errors.Join(t.explain(err), t.Close())
+		defer t.disconnect()
+		return mirror.Copy{}, memo, t.explain(err)
 	}
 	return t.held, memo, nil
 }
@@ -91,7 +95,7 @@ func (t *Target) Intact(ctx context.Context) (bool, error) {
 }
 
 // Settle implements [mirror.Target].
-func (t *Target) Settle(context.Context) (env []string, _ error) {
+func (t *Target) Settle(context.Context, int) (env []string, _ error) {
 	if err := os.RemoveAll(t.workDir); err != nil {
 		t.options.Notify(fmt.Sprintf("some working files stay: %v", err))
 	}
@@ -100,12 +104,9 @@ func (t *Target) Settle(context.Context) (env []string, _ error) {
 
 // Close implements [mirror.Target]. The server undoes whatever is unfinished.
 func (t *Target) Close() error {
-	if t.claim != nil {
-		t.claim.Release()
-		t.claim = nil
+	t.lock.Release()
+	if !t.lent {
+		t.disconnect()
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
-	defer cancel()
-	_ = t.conn.Close(ctx) // the connection may be broken
 	return nil
 }

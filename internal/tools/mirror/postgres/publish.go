@@ -95,9 +95,10 @@ func (t *Target) change(ctx context.Context, c mirror.Copy, works []*work) error
 	}
 	for _, step := range []func(context.Context, *work) error{t.makeRoom, t.write, t.finish, t.proveWork} {
 		for _, w := range works {
-			switch err := step(ctx, w); {
-			case w.changes != nil && (errors.Is(err, errOtherRows) || pgdial.HasCode(err, constraintCodes)) && !w.found.cascades:
-				return misfit{w.want.Table, err}
+			err := step(ctx, w)
+			switch misfits := w.changes != nil && (errors.Is(err, errOtherRows) || pgdial.HasCode(err, constraintCodes)); {
+			case misfits && !w.misfitted:
+				return misfit{w.plan, err}
 			case errors.Is(err, errOtherRows):
 				return unfit("table %q does not keep what it is given, as when a trigger or a column's type changes values: %v", w.want.Table, err)
 			case err != nil:
@@ -114,8 +115,8 @@ func (t *Target) change(ctx context.Context, c mirror.Copy, works []*work) error
 func (t *Target) makeRoom(ctx context.Context, w *work) error {
 	statements := w.before()
 	if w.found != nil && w.changes == nil {
-		if w.found.cascades {
-			return unfit("all of its rows must be replaced, and a foreign key would pass their deletion on to other rows")
+		if w.found.reacts {
+			return unfit("all of its rows must be replaced, and a foreign key, a trigger or a rule would take each for deleted or new")
 		}
 		if w.own != nil {
 			key := w.list(w.keyColumns(), "%s", ", ") // an adopted table may have a key twice

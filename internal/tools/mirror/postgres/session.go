@@ -2,20 +2,24 @@ package postgres
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/quarrytide/tidemark/internal/system/filelock"
 	"github.com/quarrytide/tidemark/internal/system/pgdial"
 	"github.com/quarrytide/tidemark/internal/tools/mirror"
 )
 
 const (
 	closeTimeout = time.Second
+	pingTimeout  = 10 * time.Second
 	// lockClass is the first half of the advisory lock's key, "tdmk". The other is the schema's OID.
 	lockClass = 0x74646d6b
 )
@@ -51,6 +55,44 @@ func (t *Target) connect(ctx context.Context) (err error) {
 		return fmt.Errorf("%w: %w", mirror.ErrUnreachable, err)
 	}
 	return err
+}
+
+func (t *Target) disconnect() {
+	if t.conn == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	_ = t.conn.Close(ctx) // the connection may be broken
+}
+
+// Ping implements [mirror.Session].
+func (t *Target) Ping(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	return t.conn.Ping(ctx)
+}
+
+// Lend implements [mirror.Target]. The command inherits the socket too, since the session's lock is the only one that other machines see.
+func (t *Target) Lend() (end func(takeBack bool), _ error) {
+	socket := t.conn.PgConn().Conn()
+	if secured, ok := socket.(*tls.Conn); ok {
+		socket = secured.NetConn()
+	}
+	stop, err := filelock.Bequeath(socket.(syscall.Conn))
+	if err != nil {
+		return nil, err
+	}
+	endLoan, err := t.lock.Lend()
+	if err != nil {
+		stop()
+		return nil, err
+	}
+	return func(takeBack bool) {
+		stop()
+		endLoan(takeBack)
+		t.lent = !takeBack
+	}, nil
 }
 
 // backend identifies a server's process.

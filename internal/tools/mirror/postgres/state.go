@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/quarrytide/tidemark/internal/tools/mirror"
-	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
 
 // A sync keeps two tables of its own beside the copies, so that they share transactions, dumps and restores.
@@ -91,15 +90,17 @@ func (t *Target) record(ctx context.Context, c mirror.Copy, works []*work) error
 	return t.store(ctx, "copy", c)
 }
 
-// claimWorkDir keeps this run from the files of one that has lost its connection, and so its lock, and has yet to notice.
+// claimWorkDir keeps this run from the files and the command of one that has lost its connection, and so its session's lock.
 func (t *Target) claimWorkDir() (err error) {
-	if t.workDir, err = workDirOf(t.config, t.schema); err == nil {
-		t.claim, err = pull.ClaimFile(t.workDir + "claim")
+	t.workDir, err = workDirOf(t.config, t.schema)
+	if err != nil {
+		return err
 	}
-	if err == nil && t.claim == nil {
+	taken := t.lock.Take(filepath.Clean(t.workDir) + ".lock")
+	if !taken {
 		return fmt.Errorf("%w, and has its files in %s", mirror.ErrInUse, t.workDir)
 	}
-	return err
+	return nil
 }
 
 // workDirOf makes the private folder in which a target's unfinished downloads outlast a kill.

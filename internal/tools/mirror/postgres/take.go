@@ -30,6 +30,8 @@ type work struct {
 	hashes  string // see [contents]
 	// changes is nil if all rows are to be replaced.
 	changes *changes
+	// misfitted says that its changes have failed in an earlier try.
+	misfitted bool
 }
 
 // changes has the lines that turn a base into an export.
@@ -58,36 +60,40 @@ func (w *work) changesNothing() bool {
 // errMoved says that the catalog has changed since a try began.
 var errMoved = errors.New("somebody has changed a table's columns meanwhile")
 
-// misfit says that a table's changes did not give its export. Replacing all of its rows may.
+// misfit says that a table's changes did not give its export. Replacing all of its rows may, or where that is not allowed, comparing them again.
 type misfit struct {
-	table string
+	plan *plan
 	error
 }
 
 // Take implements [mirror.Target].
 func (t *Target) Take(ctx context.Context, order *mirror.Order) (mirror.Copy, error) {
-	afresh := map[string]bool{}
+	misfitted := map[string]bool{}
 	for {
-		err := t.try(ctx, order, afresh)
-		if m, ok := errors.AsType[misfit](err); ok {
-			t.options.Notify(fmt.Sprintf("loading table %q afresh, because its changes did not apply, as when someone has altered it: %v", m.table, m.error))
-			afresh[m.table] = true
-		} else if !errors.Is(err, errMoved) {
+		err := t.try(ctx, order, misfitted)
+		m, misfits := errors.AsType[misfit](err)
+		if !misfits && !errors.Is(err, errMoved) {
 			return t.held, t.explain(err)
+		} else if !misfits {
+			continue
+		}
+		misfitted[m.plan.want.Table] = true
+		if !m.plan.found.reacts {
+			t.options.Notify(fmt.Sprintf("loading table %q afresh, because its changes did not apply, as when someone has altered it: %v", m.plan.want.Table, m.error))
 		}
 	}
 }
 
-func (t *Target) try(ctx context.Context, order *mirror.Order, afresh map[string]bool) error {
+func (t *Target) try(ctx context.Context, order *mirror.Order, misfitted map[string]bool) error {
 	plans, err := t.plan(ctx, order.Copy.Tables)
 	if err != nil {
 		return err
 	}
 	works := make([]*work, len(plans))
 	for i, p := range plans {
-		w := &work{plan: p, files: fmt.Sprintf("%s%d.", t.workDir, i)}
+		w := &work{plan: p, files: fmt.Sprintf("%s%d.", t.workDir, i), misfitted: misfitted[p.want.Table]}
 		works[i] = w
-		if w.table, err = lenient(p.def); err == nil && p.found != nil && !p.rekeys && !afresh[p.want.Table] {
+		if w.table, err = lenient(p.def); err == nil && p.found != nil && !p.rekeys && (!w.misfitted || p.found.reacts) {
 			err = t.readBase(ctx, w, order.Holds(i))
 		}
 		if err != nil {
