@@ -23,5 +23,15 @@ func TestLoadAppliesChangesInEveryFormat(t *testing.T) {
 			tidemark pull follower -o - --format csv | cmp - tuesday.csv
 			tidemark load follower $files $files --changes
 			tidemark pull follower -o - --format csv | cmp - tuesday.csv
-		done`)
+		done
+		tidemark pull accounts --snapshot monday --base tuesday.csv -o old.csv --changes back.csv
+		mv back.csv renamed.csv
+		tidemark load follower renamed.csv --changes
+		tidemark load follower new.csv --replace
+		tidemark pull accounts --base tuesday.csv -o now.csv --changes none.csv
+		tidemark load follower none.csv --changes
+		for late in changes.* compared.csv renamed.csv 'parts/accounts/*.parquet'; do
+			(tidemark load follower $late --changes 2>&1 || true) | grep 'but the table is accounts at' > /dev/null
+		done
+		tidemark pull follower -o - --format csv | cmp - tuesday.csv`)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -13,8 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/system/zones"
 	"github.com/quarrytide/tidemark/internal/tools/load"
+	"github.com/quarrytide/tidemark/internal/tools/pull"
 )
 
 // apiKeyShape tells the two uses of --key apart.
@@ -40,7 +43,7 @@ ends up with only these rows. That, and a table that --create makes, is whole or
 A pipe can end early, so to replace a table from one, pass --expect-rows or --assume-whole.
 
 With --changes, each FILE has changes, as from pull --since or pull --changes, and may also be Parquet.
-Its upserts are put, and its deletes remove their rows.
+Its upserts are put, and its deletes remove their rows. They must lead from the copy that the table has.
 
 Each CSV has its own header, and every record between that and the footer is a row.
 
@@ -72,6 +75,7 @@ Files are checked first: if a line is bad, nothing is loaded. From a pipe that a
 	flags.Lookup("merge").Hidden = true
 	cmd.MarkFlagsMutuallyExclusive("merge", "replace")
 	flags.BoolVar(&opts.Changes, "changes", false, "apply a file of changes, deletes included")
+	flags.BoolVar(&opts.AssumeBase, "assume-base", false, "with --changes, go on although nothing shows that they lead from the table's rows")
 	for _, other := range []string{"create", "definition", "replace"} {
 		cmd.MarkFlagsMutuallyExclusive("changes", other)
 	}
@@ -128,7 +132,7 @@ Files are checked first: if a line is bad, nothing is loaded. From a pipe that a
 			if err := refuseEmptyArchive(path); err != nil {
 				return err
 			}
-			files = append(files, load.File{Name: path, Content: input})
+			files = append(files, load.File{Name: path, Content: input, Provenance: provenanceOf(cmd.Context(), path, opts.Changes)})
 		}
 
 		start, progress := time.Now(), newLoadProgress(cmd.ErrOrStderr())
@@ -141,6 +145,16 @@ Files are checked first: if a line is bad, nothing is loaded. From a pipe that a
 		return printLoadReport(cmd, report, err, opts, time.Since(start))
 	}
 	return cmd
+}
+
+func provenanceOf(ctx context.Context, path string, changes bool) base.Provenance {
+	switch {
+	case path == "-":
+		return base.Provenance{}
+	case changes:
+		return pull.ChangesProvenance(ctx, path)
+	}
+	return pull.CopyProvenance(ctx, path)
 }
 
 // refuseEmptyArchive refuses a compressed file that was cut at its first byte. Only its name tells it from a text without rows.

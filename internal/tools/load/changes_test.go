@@ -2,9 +2,11 @@ package load
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/parquetfile"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -32,13 +34,13 @@ func TestChangesApplyInEveryFormatAndTwice(t *testing.T) {
 		for _, source := range sources {
 			c := clusterToChange(t)
 			for range 2 {
-				must.Get(loadOne(t.Context(), c, source(t, text), Options{Changes: true}))
+				must.Get(loadOne(t.Context(), c, source(t, text), Options{Changes: true, AssumeBase: true}))
 				must.Equal(t, "the table", c.export(base.CSV), "id,name,memo\n2,\"\",\n3,c,z\n4,Total,NULL\n")
 			}
 		}
 	}
 	c := clusterToChange(t)
-	_, err := loadOne(t.Context(), c, file(t, parquet.String()[:parquet.Len()-1]), Options{Changes: true})
+	_, err := loadOne(t.Context(), c, file(t, parquet.String()[:parquet.Len()-1]), Options{Changes: true, AssumeBase: true})
 	wantError(t, err, "Parquet", "Nothing was loaded")
 }
 
@@ -56,7 +58,7 @@ func TestBadChangesApplyNothing(t *testing.T) {
 	} {
 		for _, source := range sources {
 			c := clusterToChange(t)
-			_, err := loadOne(t.Context(), c, source(t, text), Options{Changes: true})
+			_, err := loadOne(t.Context(), c, source(t, text), Options{Changes: true, AssumeBase: true})
 			wantError(t, err, want, "Nothing was loaded")
 			must.Equal(t, "the table", c.export(base.CSV), beforeChanges)
 		}
@@ -66,8 +68,62 @@ func TestBadChangesApplyNothing(t *testing.T) {
 func TestChangesMayBeNoneOrOnlyKeys(t *testing.T) {
 	c := clusterToChange(t)
 	for _, text := range []string{"", "_op,id,name,memo\n", "_op,id\ndelete,3\n"} {
-		must.Get(loadOne(t.Context(), c, file(t, text), Options{Changes: true}))
+		must.Get(loadOne(t.Context(), c, file(t, text), Options{Changes: true, AssumeBase: true}))
 	}
-	must.Get(loadOne(t.Context(), c, file(t, "_op,id,name\nupsert,2,b\n"), Options{Changes: true, NullMissing: true}))
+	must.Get(loadOne(t.Context(), c, file(t, "_op,id,name\nupsert,2,b\n"), Options{Changes: true, AssumeBase: true, NullMissing: true}))
 	must.Equal(t, "the table", c.export(base.CSV), strings.Replace(beforeChanges, "y\n3,c,z", "", 1))
+}
+
+func TestChangesApplyOnlyToTheRowsThatTheyLeadFrom(t *testing.T) {
+	night := func(n int) base.Instant { return base.Instant{Table: "ledger", TS: base.Timestamp(n)} }
+	step := func(from, to int) base.Provenance {
+		return base.Provenance{Step: base.Step{From: night(from), To: night(to)}}
+	}
+	part := func(i int) base.Provenance { return base.Provenance{Step: step(6, 7).Step, Part: i, Parts: 2} }
+	c := newCluster("*id int64", "n int64")
+	apply := func(opts Options, steps ...base.Provenance) error {
+		var files []File
+		for _, s := range steps {
+			files = append(files, File{"a file", file(t, fmt.Sprintf("_op,id,n\nupsert,1,%d\n", s.To.TS)), s})
+		}
+		opts.Changes = true
+		_, err := Load(t.Context(), c, "t", opts, files...)
+		return err
+	}
+	wantNight := func(n int) { must.Equal(t, "the table", c.export(base.CSV), fmt.Sprintf("id,n\n1,%d\n", n)) }
+	checked, assumed := Options{}, Options{AssumeBase: true}
+	wantError(t, apply(checked, step(1, 2)), "nothing shows that the table", "--assume-base")
+	first := base.Provenance{Step: base.Step{From: base.NoRows, To: night(1)}}
+	must.Get(Load(t.Context(), c, "t", checked, File{"a copy", file(t, "id,n\n1,1\n"), first}))
+
+	other := step(1, 2)
+	other.From.Table, other.To.Table = "payable", "payable"
+	for _, opts := range []Options{checked, assumed} {
+		wantError(t, apply(opts, step(2, 3)), "but the table is ledger at 1", "Nothing was loaded")
+		wantError(t, apply(opts, other), "lead from payable at 1")
+		wantError(t, apply(opts, step(2, 3), step(1, 2)), "in their order")
+		wantError(t, apply(opts, step(1, 2), step(3, 4)), "leave out none")
+	}
+	wantError(t, apply(checked, base.Provenance{}), "nothing shows which rows")
+	must.Do(apply(Options{DryRun: true}, step(1, 2)))
+	wantNight(1)
+
+	must.Do(apply(checked, step(1, 2)), apply(checked, step(1, 2)), apply(checked, step(1, 2), step(2, 3), step(3, 4)))
+	wantError(t, apply(checked, step(2, 3)), "but the table is ledger at 4")
+	wantNight(4)
+
+	c.beforeCommit = func([]client.Op) error { return errWriter }
+	wantError(t, apply(checked, step(4, 5)), "may not")
+	c.beforeCommit = nil
+	wantError(t, apply(checked, step(5, 6)), "part of the way to ledger at 5")
+	wantError(t, apply(checked, step(4, 6)), "part of the way to ledger at 5")
+	must.Do(apply(checked, step(4, 5)), apply(checked, step(5, 6)))
+	wantError(t, apply(checked, part(1), part(1)), "have 2 parts")
+	must.Do(apply(checked, part(1), part(0)))
+	wantNight(7)
+
+	must.Do(apply(assumed, base.Provenance{}))
+	wantError(t, apply(checked, step(7, 8)), "nothing shows that the table")
+	must.Do(apply(assumed, step(7, 8)), apply(checked, step(8, 9)))
+	wantNight(9)
 }

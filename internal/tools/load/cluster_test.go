@@ -34,7 +34,8 @@ type fakeCluster struct {
 	loads, parts int      // so far
 	mayReplace   bool     // as the last load asked
 	starts       []string // of all ranges but the first
-	commits      [][]int  // the ranges that each touched
+	label        string
+	commits      [][]int // the ranges that each touched
 }
 
 // newCluster takes columns such as "*id int64" (in the key) and "memo string?" (nullable).
@@ -129,6 +130,16 @@ func (c *fakeCluster) Commit(_ context.Context, ops ...client.Op) (client.Timest
 	}
 	c.commits = append(c.commits, slices.Collect(maps.Keys(touched)))
 	return 1, nil
+}
+
+func (c *fakeCluster) Label(context.Context, string) (string, error) { return c.label, nil }
+
+func (c *fakeCluster) SetLabel(_ context.Context, _, was, label string) error {
+	if c.label != was && c.label != label {
+		return base.Errorf(base.ConditionFailed, "it has another label")
+	}
+	c.label = label
+	return nil
 }
 
 var errWriter = base.Errorf(base.Forbidden, "a writer may not do that")

@@ -22,7 +22,7 @@ import (
 // filesOf names some texts a, b and so on. Every second one comes through a pipe.
 func filesOf(t *testing.T, texts ...string) (files []File) {
 	for i, text := range texts {
-		files = append(files, File{string(rune('a' + i)), []func(*testing.T, string) io.Reader{file, pipe}[i%2](t, text)})
+		files = append(files, File{Name: string(rune('a' + i)), Content: []func(*testing.T, string) io.Reader{file, pipe}[i%2](t, text)})
 	}
 	return files
 }

@@ -100,7 +100,7 @@ func (j *job) writeWhole(ctx context.Context, table string) error {
 	if def, failed := j.cluster.Table(ctx, table); failed != nil || !reflect.DeepEqual(def, j.parts[0].reading.table.Definition()) {
 		return fmt.Errorf("table %q has been created meanwhile, and not as this input would have it: load it again, to add to that table", table)
 	}
-	j.missing = false
+	j.missing, j.labelling = false, labelling{}
 	j.opts.everyColumn = j.mayErase(ctx, j.report.Table)
 	if j.skimmed || j.opts.everyColumn {
 		if err := j.prepare(ctx, table, j.report.Table); err != nil {

@@ -8,6 +8,7 @@ import (
 	"iter"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // File is one input of a load: NDJSON or CSV, and perhaps compressed.
@@ -15,6 +16,7 @@ type File struct {
 	Name string // for messages
 	// Content is read more than once if it is a regular [os.File].
 	Content io.Reader
+	base.Provenance
 }
 
 // FileError says in which of several files a fault is.

@@ -12,6 +12,7 @@
 //     the first bad line are written, unless [job.whyCopy] has a reason to copy it to a file first.
 //   - A table that is created or replaced gets all of the rows at once, or none. It is replaced only by input that is known to be whole.
 //   - No value is erased because a row leaves out its column, unless the user allows that.
+//   - Changes are applied only to the copy that they lead from, unless one of the two is not known and the user vouches for it.
 //   - Memory use does not follow the size of the input, but for an index entry per chunk.
 package load
 
@@ -45,6 +46,8 @@ type Cluster interface {
 	SendParts(ctx context.Context, load client.Load, parts []client.LoadPart, onStored func(int)) error
 	FinishLoad(ctx context.Context, load client.Load) error
 	AbandonLoad(ctx context.Context, id string) error
+	Label(ctx context.Context, table string) (string, error)
+	SetLabel(ctx context.Context, table, was, label string) error
 }
 
 // Options say what the input itself cannot. The zero value suits most files.
@@ -60,6 +63,8 @@ type Options struct {
 	Verbatim bool
 	// Changes says that the files have changes to the table, as an export of changes does, and may be Parquet. It excludes creating and replacing.
 	Changes bool
+	// AssumeBase lets changes be applied although nothing shows that they lead from the table's rows. Those that are known not to are still refused.
+	AssumeBase bool
 	// Replace has the rows take the place of all that the table has, in one step.
 	Replace bool
 	// DiscardWrites lets a replacement finish although the table has been written to since the load began.
@@ -171,22 +176,26 @@ func (r *Report) outcome(err error) string {
 
 // job is one run of [Load].
 type job struct {
-	cluster Cluster
-	opts    Options
-	parts   []*inputFile
-	missing bool         // the table is to be created
-	sample  sample       // of the keys that were checked
-	ordered *ordered     // the rows that were checked, if they are to be all of the table
-	skimmed bool         // they were not: see [job.skim]
-	doubted bool         // the input is not known to be whole, so it may only create the table
-	hidden  *hiddenTable // while there may be one
-	report  Report
+	cluster   Cluster
+	opts      Options
+	parts     []*inputFile
+	missing   bool         // the table is to be created
+	sample    sample       // of the keys that were checked
+	ordered   *ordered     // the rows that were checked, if they are to be all of the table
+	skimmed   bool         // they were not: see [job.skim]
+	doubted   bool         // the input is not known to be whole, so it may only create the table
+	hidden    *hiddenTable // while there may be one
+	labelling labelling
+	report    Report
 }
 
 func (j *job) run(ctx context.Context, table string, files []File) error {
 	defer func() { _ = j.abandon(ctx) }() // otherwise its lease runs out
 	def, err := j.settleColumns(ctx, table)
 	if err != nil {
+		return err
+	}
+	if err := j.planLabel(ctx, table, files); err != nil {
 		return err
 	}
 	j.opts.everyColumn = !j.missing && !j.opts.Changes && j.mayErase(ctx, def)
@@ -223,10 +232,17 @@ func (j *job) run(ctx context.Context, table string, files []File) error {
 	switch {
 	case err != nil || j.opts.DryRun:
 		return err
+	case j.opts.Changes:
+		return j.applyChanges(ctx, table)
 	case j.makesWhole():
-		return j.writeWhole(ctx, table)
+		err = j.writeWhole(ctx, table)
+	default:
+		err = j.write(ctx, table)
 	}
-	return j.write(ctx, table)
+	if err == nil {
+		j.labelCopy(ctx, table)
+	}
+	return err
 }
 
 // lookUp returns the definition that a table has or is to have, unless that is yet to be proposed.

@@ -63,10 +63,10 @@ func TestOnlyInputThatIsKnownToBeWholeReplacesATable(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var files []File
 			for _, text := range tc.files {
-				files = append(files, File{"a file", file(t, text)})
+				files = append(files, File{Name: "a file", Content: file(t, text)})
 			}
 			for _, text := range tc.pipes {
-				files = append(files, File{"a pipe", pipe(t, text)})
+				files = append(files, File{Name: "a pipe", Content: pipe(t, text)})
 			}
 			c := laterBalances(t).listing("t", first) // a slice may be the start of a longer text
 			tc.opts.Replace = true

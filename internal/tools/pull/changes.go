@@ -159,7 +159,7 @@ func (r *run) stageChanges(ctx context.Context) (stagedFile, error) {
 		return stagedFile{}, fmt.Errorf("writing the changes to %s: %w", r.Changes.Path, cmp.Or(context.Cause(ctx), err))
 	}
 	r.state.Changes = &writtenChanges{Changed{r.Changes.Path, text.export.Rows, text.export.Bytes, text.export.Checksum}, r.Base, file.Content}
-	record := &changesRecord{Content: file.Content, BaseGone: text.export.Rows > 0 && SameFile(r.Base, r.paths.target)}
+	record := &changesRecord{Content: file.Content, BaseGone: text.export.Rows > 0 && SameFile(r.Base, r.paths.target), Step: r.stepFromBase(ctx)}
 	return stagedFile{out, file, record}, r.save()
 }
 

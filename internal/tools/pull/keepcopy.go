@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // Changes replace only earlier changes. They are of no use without the copy that they apply to, and its instant may be gone from the cluster.
@@ -22,14 +24,17 @@ type changesRecord struct {
 	Content fingerprint `json:"content"`
 	// BaseGone says that they have rows, and that their own run replaced the copy to which they apply. Nothing can then tell them again.
 	BaseGone bool `json:"base_gone,omitempty"`
+	// Step lets load apply them in their turn. Release 0.6 wrote none.
+	Step base.Step `json:"step,omitzero"`
 }
 
-// recordFor returns the record of a job's own file, which is nil for a copy.
-func (j Job) recordFor(file finished) *changesRecord {
-	if j.Request.Since == "" {
+// recordFor returns the record of a run's own file, which is nil for a copy.
+func (r *run) recordFor(file finished) *changesRecord {
+	if r.Request.Since == "" {
 		return nil
 	}
-	return &changesRecord{Content: file.Content}
+	e := r.state.Export
+	return &changesRecord{Content: file.Content, Step: stepOf(e.Table, e.SinceTS, e.SnapshotTS)}
 }
 
 // store writes a target's record, or removes it if c is nil. changes is where those are now. It is a step of a plan, so one that is cut short is written again.
@@ -48,6 +53,7 @@ func (c *changesRecord) store(at paths, changes string) error {
 	if info, err := os.Stat(changes); err == nil && info.Mode()&0o400 != 0 {
 		_ = imitate(at.record, changes, info) // it still serves this user
 	}
+	_ = unix.Setxattr(changes, changesXattr, text, 0) // the record serves without it, until the file is renamed
 	return nil
 }
 

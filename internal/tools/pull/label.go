@@ -19,12 +19,14 @@ type copyLabel struct {
 	PrimaryKey []string    `json:"primary_key"`
 	// SnapshotTS lets the cluster tell the changes since this copy from its history. Release 0.5 wrote none.
 	SnapshotTS client.Timestamp `json:"snapshot_ts,string,omitempty"`
+	// Table is empty in the labels of release 0.6 and before.
+	Table string `json:"table,omitempty"`
 }
 
 // label marks the run's part file, if that is a copy and its file system allows it.
 func (r *run) label(file finished) {
 	if e := r.state.Export; e != nil && e.Schema != nil && e.Since == "" {
-		if text, err := json.Marshal(copyLabel{file.Content, e.Schema.PrimaryKey, e.SnapshotTS}); err == nil {
+		if text, err := json.Marshal(copyLabel{file.Content, e.Schema.PrimaryKey, e.SnapshotTS, e.Table}); err == nil {
 			_ = unix.Setxattr(r.paths.part, labelXattr, text, 0)
 		}
 	}

@@ -65,6 +65,8 @@ type listing struct {
 	Table, Since string
 	File, SHA256 string
 	Parts        []client.ManifestPart
+	SnapshotTS   client.Timestamp `json:"snapshot_ts,string"`
+	SinceTS      client.Timestamp `json:"since_ts,string"`
 }
 
 func readManifest(path string) (m folderListing, _ error) {

@@ -77,14 +77,17 @@ func pathsFor(target string, shard client.Shard) (paths, error) {
 			return paths{}, fmt.Errorf("cannot write beside %s, nor in a cache folder: %w", target, err)
 		}
 	}
+	record := recordPath(dir, name)
 	name = shortStem(name)
-	plan, record := dir+name+".part.plan", dir+"."+name+".changes"
+	plan := dir + name + ".part.plan"
 	if shard.N > 0 {
 		name += fmt.Sprintf(".%d-of-%d", shard.I, shard.N)
 	}
 	part := dir + name + ".part"
 	return paths{target: target, part: part, state: part + ".json", lock: part + ".lock", owner: part + ".owner", plan: plan, record: record}, nil
 }
+
+func recordPath(dir, name string) string { return dir + "." + shortStem(name) + ".changes" }
 
 func shortStem(name string) string {
 	if len(name) > maxStemBytes {

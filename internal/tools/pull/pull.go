@@ -390,7 +390,7 @@ func (r *run) deliver(ctx context.Context, file finished) error {
 		err = r.publishFiles(ctx, changes, copied)
 	}
 	if err == nil && changes.record.BaseGone && !SameFile(r.Base, r.paths.target) && !isAbsent(r.Base) { // it was a hard link, and is intact
-		err = (&changesRecord{Content: changes.file.Content}).store(changes.paths, changes.paths.target)
+		err = (&changesRecord{Content: changes.file.Content, Step: changes.record.Step}).store(changes.paths, changes.paths.target)
 	}
 	return err
 }
