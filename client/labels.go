@@ -14,8 +14,11 @@ type TableLabel struct {
 
 // Label returns a table's label, which is empty at first. It fails with [BadRequest] or [NotFound] before cluster version 7.
 func (c *Client) Label(ctx context.Context, table string) (string, error) {
-	answer, err := get[TableLabel](ctx, c, tablePath(table)+"/label", "")
-	return answer.Label, err
+	answer, err := get[struct{ Label *string }](ctx, c, tablePath(table)+"/label", "") // an answer with only zero values would pass for a proxy's
+	if err != nil {
+		return "", err
+	}
+	return *answer.Label, nil
 }
 
 // SetLabel changes a table's label. It fails with [ConditionFailed] unless that is one of the two.

@@ -289,6 +289,32 @@ paths:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/tables/{table}/label:
+    parameters: [{$ref: "#/components/parameters/Table"}]
+    get:
+      operationId: getLabel
+      summary: Read a table's label (admin, writer)
+      description: In its label, `load` records which copy a table has. A new or replaced table has an empty one. Labels need cluster version 7.
+      responses:
+        "200":
+          description: The label.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [label], properties: {label: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setLabel
+      summary: Change a table's label (admin, writer)
+      description: The answer is 409 `condition_failed` unless the table has the label `was`, or the new one already.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {label: {type: string, description: Up to 256 bytes.}, was: {type: string, default: ""}}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/tables/{table}/count:
     parameters: [{$ref: "#/components/parameters/Table"}]
     post:
@@ -2162,7 +2188,7 @@ components:
         schedules: {type: array, items: {type: object, description: As the request that creates a schedule.}}
         withheld:
           type: array
-          description: The grants that name a column or table from after their source's position. The keys lack those columns if partly is set, and otherwise the whole grant. A restore ignores this.
+          description: The grants that name a table of a missing source, or a column or table from after their source's position. The keys lack those columns if partly is set, and otherwise the whole grant. A restore ignores this.
           items: {type: object, required: [key, grant], properties: {key: {type: string}, grant: {$ref: "#/components/schemas/Grant"}, partly: {type: boolean}}}
         keys:
           type: array

@@ -6,6 +6,7 @@
 
 - The write came while the command fetched a continuous backup's changes (4 of 4 runs), or 2.3 s into a restore from a slow bucket (4 of 4).
 - The link failed as the restore finished, and the command said to run it again. The second run discarded what had been written in between (3 of 3).
+- One shard came after the lease, and said to run the first again. That discarded a write from between the two (3 of 3). A second tester found this.
 
 **The cause.** [The watch](replace-drops-acknowledged-writes.md) began only once the command could name its tables, and ended with the swap. A second run found no load, and began a fresh watch.
 
@@ -26,7 +27,7 @@ These were reasoned, and only the last was built.
 ## The fix
 
 The command first begins a restore without tables, whose answer has a fresh timestamp. Its real beginning gives that back. A table also remembers the restore that made it, and a repeat counts from the timestamp of the restored rows.
-The ranges answer the watch's floor with their latest write, and the beginning is refused if that is later. The load keeps its timestamp, so the next run and the other shards are refused too.
+The ranges answer the watch's floor with their latest write, and the beginning is refused if that is later. The table keeps that timestamp, so the next run and the other shards are refused too, until `loads delete` ends the restore. At first I kept it in the load, where it lapsed with the lease.
 Rows that another load swaps in meanwhile can be older than the start, so the start also has the meta group's time, which shows that swap.
 
 My first draft knew a repeat only by the backup's hash. Without `--at`, a continuous backup has a new one each minute, so the request also names the backup itself.
@@ -34,6 +35,6 @@ My first draft knew a repeat only by the backup's hash. Without `--at`, a contin
 `load --replace` has no identity by which to know a repeat. After a lost answer it said that loading again was safe. It now names `loads finish`, which swaps at most once.
 
 **What it costs.** One more entry in the meta group's log, and about 100 bytes of catalog for each restored table. Resetting a table that has been written to from the same backup as last time now needs `--discard-writes`. It needs cluster version 7.
-A run that is killed before its loads have begun leaves no trace, so the next counts from its own start.
+A run that is killed before its loads have begun leaves no trace, so the next counts from its own start. So does the next after a run that threw its loads away because the cluster was short of disk, and said so.
 
-**The tests** are `whole.TestARestoreDiscardsNothingThatIsDoneWhileItReadsTheBackup` and `whole.TestARestoreThatHasFinishedDiscardsNoWriteWhenItIsRunAgain`.
+**The tests** are `whole.TestARestoreDiscardsNothingThatIsDoneWhileItReadsTheBackup`, `whole.TestARestoreWhoseLoadsHaveLapsedDiscardsNoWriteSinceItsFirstShard` and `whole.TestARestoreThatHasFinishedDiscardsNoWriteWhenItIsRunAgain`.

@@ -33,7 +33,7 @@ func (l *Leader) beginLoads(ctx context.Context, c *meta.Command) (meta.Result, 
 			"try again when it is back, or pass --discard-writes (discard_writes=true)")}, nil
 	}
 	l.inspect(func(m *meta.Machine) {
-		if refusal := m.Catalog.VetEarlierWrites(loads, latest); refusal != nil {
+		if refusal := m.Catalog.VetEarlierWrites(result.Loads, latest); refusal != nil {
 			result = meta.Result{Err: refusal}
 		}
 	})

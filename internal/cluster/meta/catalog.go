@@ -110,8 +110,10 @@ type Table struct {
 	Until base.Time `msg:",omitempty"`
 	// Evolution is nil until its columns change.
 	Evolution *Evolution `msg:"Lineage,omitempty"`
-	// RestoredBy is set if a restore made it.
-	RestoredBy *Restorer `msg:",omitempty" since:"7"`
+	// Restorer is the last restore that has made it, or begun to replace it.
+	Restorer *Restorer `msg:",omitempty" since:"7"`
+	// Label is as in [SetLabel].
+	Label string `msg:",omitempty" since:"7"`
 }
 
 // Role is what an API key may do.

@@ -3165,8 +3165,8 @@ func (z *ColumnHistory) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(80)
-	var zb0001Mask [2]uint64 /* 80 bits */
+	zb0001Len := uint32(81)
+	var zb0001Mask [2]uint64 /* 81 bits */
 	_ = zb0001Mask
 	if z.Gap == 0 {
 		zb0001Len--
@@ -3435,6 +3435,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.DeleteSource == "" {
 		zb0001Len--
 		zb0001Mask[1] |= 0x8000
+	}
+	if z.SetLabel == nil {
+		zb0001Len--
+		zb0001Mask[1] |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4314,6 +4318,28 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "DeleteSource"
 			o = append(o, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
 			o = msgp.AppendString(o, z.DeleteSource)
+		}
+		if (zb0001Mask[1] & 0x10000) == 0 { // if not omitted
+			// string "SetLabel"
+			o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x4c, 0x61, 0x62, 0x65, 0x6c)
+			if z.SetLabel == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "Table"
+				o = append(o, 0x83, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+				o, err = z.SetLabel.Table.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "SetLabel", "Table")
+					return
+				}
+				// string "Was"
+				o = append(o, 0xa3, 0x57, 0x61, 0x73)
+				o = msgp.AppendString(o, z.SetLabel.Was)
+				// string "Label"
+				o = append(o, 0xa5, 0x4c, 0x61, 0x62, 0x65, 0x6c)
+				o = msgp.AppendString(o, z.SetLabel.Label)
+			}
 		}
 	}
 	return
@@ -5774,6 +5800,58 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DeleteSource")
 				return
 			}
+		case "SetLabel":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.SetLabel = nil
+			} else {
+				if z.SetLabel == nil {
+					z.SetLabel = new(SetLabel)
+				}
+				var zb0031 uint32
+				zb0031, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SetLabel")
+					return
+				}
+				for zb0031 > 0 {
+					zb0031--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "SetLabel")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Table":
+						bts, err = z.SetLabel.Table.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SetLabel", "Table")
+							return
+						}
+					case "Was":
+						z.SetLabel.Was, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SetLabel", "Was")
+							return
+						}
+					case "Label":
+						z.SetLabel.Label, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SetLabel", "Label")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "SetLabel")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6052,7 +6130,12 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.ReleaseSource.Msgsize()
 	}
-	s += 13 + msgp.StringPrefixSize + len(z.DeleteSource)
+	s += 13 + msgp.StringPrefixSize + len(z.DeleteSource) + 9
+	if z.SetLabel == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 6 + z.SetLabel.Table.Msgsize() + 4 + msgp.StringPrefixSize + len(z.SetLabel.Was) + 6 + msgp.StringPrefixSize + len(z.SetLabel.Label)
+	}
 	return
 }
 
@@ -10677,8 +10760,8 @@ func (z *GuessedOrigin) Msgsize() (s int) {
 func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Missed == nil {
 		zb0001Len--
@@ -10778,13 +10861,6 @@ func (z *HiddenTable) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "DiscardWrites"
 			o = append(o, 0xad, 0x44, 0x69, 0x73, 0x63, 0x61, 0x72, 0x64, 0x57, 0x72, 0x69, 0x74, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.DiscardWrites)
-		}
-		// string "Since"
-		o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
-		o, err = z.Since.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Since")
-			return
 		}
 	}
 	return
@@ -10918,12 +10994,6 @@ func (z *HiddenTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiscardWrites")
 				return
 			}
-		case "Since":
-			bts, err = z.Since.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Since")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10946,7 +11016,7 @@ func (z *HiddenTable) Msgsize() (s int) {
 	for za0002 := range z.Revived {
 		s += msgp.StringPrefixSize + len(z.Revived[za0002])
 	}
-	s += 9 + msgp.Uint64Size + 8 + z.Watched.Msgsize() + 14 + msgp.BoolSize + 6 + z.Since.Msgsize()
+	s += 9 + msgp.Uint64Size + 8 + z.Watched.Msgsize() + 14 + msgp.BoolSize
 	return
 }
 
@@ -16009,15 +16079,22 @@ func (z *RestoreStart) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Restorer) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Restorer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "ID"
-	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o = append(o, 0x83, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, string(z.ID))
 	// string "Request"
 	o = append(o, 0xa7, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74)
 	o = msgp.AppendString(o, z.Request)
+	// string "Since"
+	o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
 	return
 }
 
@@ -16055,6 +16132,12 @@ func (z *Restorer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Request")
 				return
 			}
+		case "Since":
+			bts, err = z.Since.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Since")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16068,8 +16151,8 @@ func (z *Restorer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Restorer) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 8 + msgp.StringPrefixSize + len(z.Request)
+func (z *Restorer) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 8 + msgp.StringPrefixSize + len(z.Request) + 6 + z.Since.Msgsize()
 	return
 }
 
@@ -18166,6 +18249,80 @@ func (z *Sent) Msgsize() (s int) {
 		s += z.Via[za0001].Msgsize()
 	}
 	s += 5 + msgp.DurationSize + 9 + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SetLabel) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Table"
+	o = append(o, 0x83, 0xa5, 0x54, 0x61, 0x62, 0x6c, 0x65)
+	o, err = z.Table.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Table")
+		return
+	}
+	// string "Was"
+	o = append(o, 0xa3, 0x57, 0x61, 0x73)
+	o = msgp.AppendString(o, z.Was)
+	// string "Label"
+	o = append(o, 0xa5, 0x4c, 0x61, 0x62, 0x65, 0x6c)
+	o = msgp.AppendString(o, z.Label)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SetLabel) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Table":
+			bts, err = z.Table.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Table")
+				return
+			}
+		case "Was":
+			z.Was, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Was")
+				return
+			}
+		case "Label":
+			z.Label, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Label")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SetLabel) Msgsize() (s int) {
+	s = 1 + 6 + z.Table.Msgsize() + 4 + msgp.StringPrefixSize + len(z.Was) + 6 + msgp.StringPrefixSize + len(z.Label)
 	return
 }
 
@@ -20557,16 +20714,20 @@ func (z *Successor) Msgsize() (s int) {
 func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Evolution == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.RestoredBy == nil {
+	if z.Restorer == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Label == "" {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -20629,19 +20790,22 @@ func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "RestoredBy"
-			o = append(o, 0xaa, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64, 0x42, 0x79)
-			if z.RestoredBy == nil {
+			// string "Restorer"
+			o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x72)
+			if z.Restorer == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
-				// string "ID"
-				o = append(o, 0x82, 0xa2, 0x49, 0x44)
-				o = msgp.AppendString(o, string(z.RestoredBy.ID))
-				// string "Request"
-				o = append(o, 0xa7, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74)
-				o = msgp.AppendString(o, z.RestoredBy.Request)
+				o, err = z.Restorer.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Restorer")
+					return
+				}
 			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Label"
+			o = append(o, 0xa5, 0x4c, 0x61, 0x62, 0x65, 0x6c)
+			o = msgp.AppendString(o, z.Label)
 		}
 	}
 	return
@@ -20718,55 +20882,28 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "RestoredBy":
+		case "Restorer":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
 					return
 				}
-				z.RestoredBy = nil
+				z.Restorer = nil
 			} else {
-				if z.RestoredBy == nil {
-					z.RestoredBy = new(Restorer)
+				if z.Restorer == nil {
+					z.Restorer = new(Restorer)
 				}
-				var zb0002 uint32
-				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Restorer.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RestoredBy")
+					err = msgp.WrapError(err, "Restorer")
 					return
 				}
-				for zb0002 > 0 {
-					zb0002--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "RestoredBy")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "ID":
-						{
-							var zb0003 string
-							zb0003, bts, err = msgp.ReadStringBytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "RestoredBy", "ID")
-								return
-							}
-							z.RestoredBy.ID = RestoreID(zb0003)
-						}
-					case "Request":
-						z.RestoredBy.Request, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "RestoredBy", "Request")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "RestoredBy")
-							return
-						}
-					}
-				}
+			}
+		case "Label":
+			z.Label, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Label")
+				return
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -20788,12 +20925,13 @@ func (z *Table) Msgsize() (s int) {
 	} else {
 		s += z.Evolution.Msgsize()
 	}
-	s += 11
-	if z.RestoredBy == nil {
+	s += 9
+	if z.Restorer == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 3 + msgp.StringPrefixSize + len(string(z.RestoredBy.ID)) + 8 + msgp.StringPrefixSize + len(z.RestoredBy.Request)
+		s += z.Restorer.Msgsize()
 	}
+	s += 6 + msgp.StringPrefixSize + len(z.Label)
 	return
 }
 

@@ -126,6 +126,8 @@ type Command struct {
 	Aim           *Aim           `msg:",omitempty" since:"6"`
 	ReleaseSource *ReleaseSource `msg:",omitempty" since:"6"`
 	DeleteSource  string         `msg:",omitempty" since:"6"`
+
+	SetLabel *SetLabel `msg:",omitempty" since:"7"`
 }
 
 // FinishPin records what the ranges reported of an instant, and who will use it.

@@ -43,8 +43,6 @@ type HiddenTable struct {
 	Watched base.TableID `msg:",omitempty" since:"6"`
 	// DiscardWrites lets it take the name whatever the table has had.
 	DiscardWrites bool `msg:",omitempty" since:"6"`
-	// Since, unless it is zero, is a timestamp from before the watch. The watched table must have had no write after it.
-	Since base.Timestamp `msg:",omitempty" since:"7"`
 }
 
 // BeginLoad adds a hidden table. At least one of Create and Replace is set.
@@ -116,10 +114,10 @@ func (m *Machine) beginLoad(c *BeginLoad) Result {
 	return Result{Created: true, Load: l.ID}
 }
 
-// addLoad takes a load whose table has only its definition so far, and its restore's request.
+// addLoad takes a load whose table has only its definition so far, and its [Restorer].
 func (m *Machine) addLoad(l HiddenTable, ts base.Timestamp) {
 	table := m.newTable(l.Table.Definition)
-	table.Loaded, table.RestoredBy = ts, l.Table.RestoredBy
+	table.Loaded, table.Restorer = ts, l.Table.Restorer
 	l.Table = table
 	m.Catalog.Loads = append(m.Catalog.Loads, l)
 	m.changed()
@@ -179,6 +177,7 @@ func (m *Machine) abandonLoad(id LoadID) Result {
 	if m.hasFinished(id) {
 		return alreadyFinished(id)
 	}
+	m.forgetRestorer(id)
 	m.endLoads(m.goesWith(id))
 	return Result{}
 }

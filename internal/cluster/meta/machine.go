@@ -232,6 +232,8 @@ func (m *Machine) dispatch(term uint64, c *Command) Result {
 		return m.confirm(c.Confirm)
 	case c.DeleteSnapshot != "":
 		return m.deleteSnapshot(c.DeleteSnapshot)
+	case c.SetLabel != nil:
+		return m.setLabel(c.SetLabel)
 	case c.AdvanceBackup != nil:
 		return m.advanceBackup(c.AdvanceBackup)
 	case c.DeleteBackup != "":

@@ -66,12 +66,11 @@ func (m *Machine) beginRestore(c *BeginRestore) Result {
 			l.Unlisted = m.unlistedIn(c, drops, def.Name)
 		}
 		earlier := find(m.Catalog.Loads, func(e HiddenTable) bool {
-			return e.ID.Table() == def.Name && (e.Restore == c.ID || c.isRepeatOf(e.Table.RestoredBy))
+			return e.ID.Table() == def.Name && (e.Restore == c.ID || c.isRepeatOf(e.Table.Restorer))
 		})
 		if m.watch(&l, earlier, c.DiscardWrites) {
 			watches = true
 		}
-		m.backdateWatch(&l, earlier, c)
 		result.Loads = append(result.Loads, l)
 	}
 	if m.Format >= RestoreStartsSince && len(c.Tables) == 0 {
@@ -84,6 +83,7 @@ func (m *Machine) beginRestore(c *BeginRestore) Result {
 		return l.Restore != "" && rival != nil && rival.ID != l.ID
 	})
 	for _, l := range result.Loads {
+		m.backdateWatch(&l, c)
 		l.NewCluster, l.Lease, l.Deadline = result.NewCluster, c.Lease, m.Now.Add(c.Lease)
 		if begun := m.Catalog.Load(l.ID); begun != nil {
 			*begun = l

@@ -132,3 +132,19 @@ func TestARestoreThatHasFinishedDiscardsNoWriteWhenItIsRunAgain(t *testing.T) {
 		b.deleteContinuous()
 	})
 }
+
+func TestARestoreWhoseLoadsHaveLapsedDiscardsNoWriteSinceItsFirstShard(t *testing.T) {
+	Run(t, Options{Storage: 1}, func(c *Cluster) {
+		c.Clients.Rest(true)
+		b := c.toBackUp(t)
+		defer b.Client.Close()
+		b.must(b.take("", client.Shard{}))
+		b.LeaseSeconds = new(5.0)
+		b.must(b.restore(ownTables, client.Shard{I: 1, N: 2}))
+		b.writeLater()
+		time.Sleep(time.Minute)
+		c.mustFail("a late shard", b.restore(ownTables, client.Shard{I: 2, N: 2}), "--discard-writes")
+		c.mustFail("the whole restore", b.restore(ownTables, client.Shard{}), "--discard-writes")
+		b.want(laterRow, b.rows+laterRow)
+	})
+}

@@ -24,6 +24,7 @@ type Loads interface {
 	RenewLoad(ctx context.Context, id meta.LoadID) error
 	FinishLoad(ctx context.Context, o *meta.Origin, id meta.LoadID, discardWrites bool) (swapped bool, err error)
 	AbandonLoad(ctx context.Context, o *meta.Origin, id meta.LoadID) error
+	SetLabel(ctx context.Context, change meta.SetLabel) error
 }
 
 func (s *server) beginLoad(c *call) error {

@@ -76,6 +76,8 @@ func (s *server) routes() []route {
 		{pattern: "DELETE /v1/tables/{table}", roles: admins, handle: s.deleteTable},
 		{pattern: "GET /v1/tables/{table}/ranges", roles: readers, handle: s.refreshed(s.listRanges)},
 		{pattern: "POST /v1/tables/{table}/split", roles: writers, handle: s.refreshed(s.splitTable)},
+		{pattern: "GET /v1/tables/{table}/label", roles: writers, handle: s.refreshed(s.getLabel)},
+		{pattern: "PUT /v1/tables/{table}/label", roles: writers, handle: s.refreshed(s.setLabel)},
 		{pattern: "POST /v1/tables/{table}/count", roles: writers, handle: s.refreshed(s.countRows)},
 		{pattern: DeleteRowsPattern, roles: writers, handle: deleteRows},
 		{pattern: "GET /v1/tables/{table}/recovery", roles: admins, handle: s.refreshed(s.planRecovery)},

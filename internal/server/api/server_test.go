@@ -40,7 +40,7 @@ func TestRoles(t *testing.T) {
 	allowed := map[string]*regexp.Regexp{
 		"monitor": regexp.MustCompile(`^GET (/v1/status|/v1/sources(/ledger)?|/v1/nodes/can-stop|/metrics)$`),
 		"reader":  regexp.MustCompile(`^(GET /v1/tables(/ledger(/ranges|/rows?)?)?|POST /v1/read|GET /v1/stream)$`),
-		"writer":  regexp.MustCompile(`^(GET /v1/tables(/ledger(/ranges|/rows?)?)?|POST /v1/(txn|read)|GET /v1/stream|POST .*/(split|count|delete-rows))$`),
+		"writer":  regexp.MustCompile(`^(GET /v1/tables(/ledger(/ranges|/rows?)?)?|POST /v1/(txn|read)|GET /v1/stream|POST .*/(split|count|delete-rows)|(GET|PUT) .*/label)$`),
 		"partner": regexp.MustCompile(`^(\w+ /v1/exports.*|GET /v1/(copies|deliveries|snapshots|schedules/ledger|tables|tables/ledger))$`),
 	}
 	public := []string{"GET /", "GET /status.css", "GET /status.js", "GET /healthz", "GET /readyz", "POST /v1/init", "GET /v1/public-key"}

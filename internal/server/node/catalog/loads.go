@@ -49,3 +49,8 @@ func (c *Client) DropsAt(ctx context.Context, instant base.Timestamp) (meta.Drop
 	}
 	return *resp.Drops, nil
 }
+
+// SetLabel implements [api.Cluster].
+func (c *Client) SetLabel(ctx context.Context, change meta.SetLabel) error {
+	return c.command(ctx, meta.Command{SetLabel: &change})
+}
