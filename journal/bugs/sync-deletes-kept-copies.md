@@ -35,4 +35,4 @@ The memo now has the number. Release 0.6 wrote none, and a memo can be lost.
 
 **Cost.** One more write of the memo when the number changes.
 
-**Tests.** `folder.TestAsManyCopiesStayWhateverHasBecomeOfOne`, `week.TestAFolderRemembersItsKeep` and `week.TestABucketRemembersItsKeep`.
+**Tests.** `folder.TestAsManyCopiesStayWhateverHasBecomeOfOne`, `week.TestAFolderRemembersItsKeep`, `week.TestABucketRemembersItsKeep` and `week.TestAGapInABucketsLogCostsNoKeptVersion`.

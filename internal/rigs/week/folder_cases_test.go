@@ -184,7 +184,7 @@ func TestWithoutLocksALaterSyncTakesOverAndTheEarlierHarmsNothing(t *testing.T) 
 func TestATextFilesNameChangesWithItsRowsAndItsAliasDoesNot(t *testing.T) {
 	b := newBooks(t, 40)
 	for ending, flags := range map[string][]string{"csv": {"--format", "csv"}, "ndjson.zst": {"--format", "ndjson", "--zstd"}} {
-		args, alias := append(flags, "books", "accounts", "--keep", "1"), "books/current/accounts."+ending
+		args, alias := append([]string{"books", "accounts", "--keep", "1"}, flags...), "books/current/accounts."+ending
 		b.sync(0, args...)
 		file := strings.TrimSpace(b.shell("ls books/current/accounts/*." + ending))
 		b.shell("cmp " + file + " " + alias)

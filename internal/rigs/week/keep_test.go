@@ -45,3 +45,15 @@ func TestABucketRemembersItsKeep(t *testing.T) {
 		}
 	})
 }
+
+func TestAGapInABucketsLogCostsNoKeptVersion(t *testing.T) {
+	l := newLake(newRig(t, 1, 40))
+	for night := 1; night <= 12; night++ {
+		if night == 12 { // readers begin at the checkpoint, which is after it
+			l.store.Delete("books/accounts/_delta_log/00000000000000000005.json")
+		}
+		l.trade()
+		l.sync(0, lakeURL, "accounts", "--keep", "20")
+		must.Equal(t, "the files", len(l.files("accounts")), night)
+	}
+}

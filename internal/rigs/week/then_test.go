@@ -60,7 +60,7 @@ func TestACommandThatOutlivesItsSyncKeepsOthersOut(t *testing.T) {
 }
 
 func TestWhatACommandLeavesRunningOnSuccessKeepsNobodyOut(t *testing.T) {
-	eachTarget(t, func(t *testing.T, r *rig, location string) {
+	eachTarget(t, func(_ *testing.T, r *rig, location string) {
 		first := r.start(location, "--then", "sleep 600 >/dev/null 2>&1 &")
 		defer first.signal(syscall.SIGKILL)
 		first.ends(0)
