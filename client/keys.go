@@ -16,7 +16,7 @@ type KeyChange struct {
 	MaxLeaseSeconds *float64 `json:"max_lease_s,omitempty"`
 	ExpiresAt       Expiry   `json:"expires_at,omitzero"`
 	// Widen lets the change show more rows or columns of a table than the key's grant on it does. Without it, such a change fails with [BadRequest].
-	// [Client.ChangeKey] needs it for a further table too, once the key has been changed.
+	// [Client.ChangeKey] needs it too, once the key has been changed, for a further table, or for a looser limit that comes with a list.
 	Widen bool `json:"widen,omitzero"`
 }
 

@@ -1312,7 +1312,7 @@ paths:
                 max_exports: {type: integer, minimum: 0}
                 max_lease_s: {type: number, minimum: 1}
                 expires_at: {type: string, format: date-time, nullable: true, description: Null means never.}
-                widen: {type: boolean, default: false, description: "Without it, a change gets 400 if it would show more rows or columns of a table on which the key has a grant. Once the key has been changed, a further table needs this or If-Match."}
+                widen: {type: boolean, default: false, description: "Without it, a change gets 400 if it would show more rows or columns of a table on which the key has a grant. Once the key has been changed, a request with a list needs this or If-Match for a further table, a later expiry or a higher limit."}
       responses:
         "200": {$ref: "#/components/responses/ChangedKey"}
         "202": {$ref: "#/components/responses/ChangedKey"}

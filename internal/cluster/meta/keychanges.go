@@ -20,7 +20,7 @@ type KeyChange struct {
 	MaxExports *int           `msg:",omitempty"`
 	MaxLease   *time.Duration `msg:",omitempty"`
 	ExpiresAt  *time.Time     `msg:",omitempty"` // zero for never
-	// Widen lets the change show more of a table than the key's grant does, or give back a table that the key may have lost.
+	// Widen lets the change show more of a table than the key's grant does, or give back what the key may have lost.
 	Widen bool `msg:",omitempty" since:"6"`
 }
 
@@ -95,7 +95,7 @@ func (m *Machine) changeKey(c *KeyChange, o *Origin) Result {
 	if refusal := m.vetKey(&next); refusal != nil {
 		return *refusal
 	}
-	if refusal := cmp.Or(m.vetWidening(c, &was, &next), m.vetFurtherTables(c, o, &was, &next)); refusal != nil {
+	if refusal := cmp.Or(m.vetWidening(c, &was, &next), m.vetListing(c, o, &was, &next)); refusal != nil {
 		return *refusal
 	}
 	next.Revision++

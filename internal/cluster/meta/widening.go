@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/base"
@@ -8,29 +9,44 @@ import (
 
 // A change replaces a key's lists, so a limit that it fails to repeat would be gone. It may therefore show more of a table that the key
 // has only if it says so. That is judged as the change is applied, so no other change can come between the check and its effect.
-// A table that the key lacks may have been taken from it since its list was read, so that needs the same word, or the key's present tag.
+// A table that the key lacks, or a looser limit, may have been taken from it since its lists were read, so that needs the same word, or the key's present tag.
 
 // WideningSince is the first format in which a change needs [KeyChange.Widen].
 const WideningSince base.Version = 6
 
-// staleListsSince is the first format in which a further table may need it too.
+// staleListsSince is the first format in which whatever else comes with a list may need it too.
 const staleListsSince base.Version = 7
 
-// vetFurtherTables refuses a change that may have been made from an outdated listing, if it would give the key a table that it lacks.
-func (m *Machine) vetFurtherTables(c *KeyChange, o *Origin, was, next *Key) *Result {
+// vetListing refuses a change whose lists may be from an outdated listing, if it would give the key more than it has.
+func (m *Machine) vetListing(c *KeyChange, o *Origin, was, next *Key) *Result {
 	hasOneListing := was.Revision == 0 && m.history(subject("key", was.Name)).Freed == 0
-	if m.Format < staleListsSince || c.Widen || o.IfMatch != nil || hasOneListing {
+	if m.Format < staleListsSince || c.Tables == nil && c.Grants == nil || c.Widen || o.IfMatch != nil || hasOneListing {
 		return nil
 	}
-	tables := slices.Clone(next.Tables)
-	for _, g := range next.Grants {
-		tables = append(tables, g.Table)
-	}
-	if i := slices.IndexFunc(tables, func(table string) bool { return !was.MayUse(table) }); i >= 0 {
-		return new(failure(base.BadRequest, `key %q lacks the table %q, which may have been taken from it since you listed it: `+
-			`send the etag of that listing in If-Match, or "widen": true if you mean to give the table in any case`, was.Name, tables[i]))
+	if gain := next.gainOver(was); gain != "" {
+		return new(failure(base.BadRequest, `this would give key %q %s, which may have been taken from it since you listed it: `+
+			`send the etag of that listing in If-Match, or "widen": true if you mean it in any case`, was.Name, gain))
 	}
 	return nil
+}
+
+// gainOver names a table or a looser limit that a key did not have before a change, or returns "".
+func (k *Key) gainOver(was *Key) string {
+	tables := slices.Clone(k.Tables)
+	for _, g := range k.Grants {
+		tables = append(tables, g.Table)
+	}
+	switch i := slices.IndexFunc(tables, func(table string) bool { return !was.MayUse(table) }); {
+	case i >= 0:
+		return fmt.Sprintf("the table %q", tables[i])
+	case !was.ExpiresAt.IsZero() && !k.expiresBy(was.ExpiresAt):
+		return "a later expiry"
+	case was.MaxExports > 0 && (k.MaxExports == 0 || k.MaxExports > was.MaxExports):
+		return "more exports"
+	case k.LongestLease() > was.LongestLease():
+		return "longer leases"
+	}
+	return ""
 }
 
 // vetWidening refuses a change that would show more of a table without saying so. The grants of next must fit their tables.

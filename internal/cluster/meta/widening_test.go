@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -90,6 +91,20 @@ func TestAnOutdatedListGivesBackNoTable(t *testing.T) {
 	}
 	r := newGrantRig(t, staleListsSince, schema.Slice{})
 	r.expect("", r.from("the first change", Command{ChangeKey: &KeyChange{Name: "k", Tables: &[]string{"t"}}}))
+}
+
+func TestAnOutdatedListingLoosensNoLimit(t *testing.T) {
+	soon := time.Date(2999, 1, 1, 0, 0, 0, 0, time.UTC)
+	limits := KeyChange{Name: "k", ExpiresAt: &soon, MaxExports: new(2), MaxLease: new(time.Hour)}
+	for _, looser := range []KeyChange{{ExpiresAt: new(soon.Add(time.Hour))}, {ExpiresAt: new(time.Time)}, {MaxExports: new(3)}, {MaxLease: new(2 * time.Hour)}} {
+		r, same := newGrantRig(t, staleListsSince, schema.Slice{}), limits
+		r.expect("", r.from("limit", Command{ChangeKey: &limits}))
+		looser.Name, looser.Grants, same.Grants = "k", new(r.keyNamed("k").Grants), &[]Grant{}
+		r.expect(base.BadRequest, r.from("with a list", Command{ChangeKey: &looser}))
+		r.expect("", r.from("a list with the same limits", Command{ChangeKey: &same}))
+		looser.Grants = nil
+		r.expect("", r.from("by itself", Command{ChangeKey: &looser}))
+	}
 }
 
 // modelGrant is a slice, with what it shows of every row whose a and b are from -1 to 4, or whose b is null.
