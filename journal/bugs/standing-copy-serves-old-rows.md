@@ -26,3 +26,4 @@ No file was ever wrong: each has the rows and versions that it was built of. Wha
 **Tests.** `whole.TestAStandingCopyMissesNoChangeThatCancelsInItsTotals` and `standing.TestASurvey`. The first fails for each of its three seeds without the fix.
 The earlier random tests gave every row a random text, which never cancels. `checksumtest.Statuses` now searches for two words that cancel over a run of 100 ids.
 A first try added such a run to the test of storms, which still passed without the fix, in 3 seeds of 3. So the new test loses the log on purpose, in each of three ways.
+Its repeats were at first of the changed rows themselves. They also came so quickly that the log had only a few of them, and that way passed without the fix. They are now of the next rows, two seconds apart.

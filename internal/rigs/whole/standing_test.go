@@ -105,29 +105,33 @@ func (r tenantRow) text(id int) []byte {
 	return fmt.Appendf(nil, `{"id":%d,"tenant":%d,"memo":%q}`, id, r.tenant, r.memo)
 }
 
-// writeRun gives a run of consecutive ids one status. It returns a function that gives them another, with the same totals, so many times over.
-func (s *tenanted) writeRun() (change func(times int)) {
-	table, first, tenant := must.Get(schema.Compile(tenantedTable)), checksumtest.Run*(1+s.Rand.IntN(tenantIDs/checksumtest.Run-1)), s.Rand.IntN(2)
+// writeRun gives a run of consecutive ids one status. change gives it another, with the same totals, and repeat writes the next rows as they are.
+func (s *tenanted) writeRun() (change, repeat func()) {
+	table, first, tenant := must.Get(schema.Compile(tenantedTable)), checksumtest.Run*(1+s.Rand.IntN(tenantIDs/checksumtest.Run-3)), s.Rand.IntN(2)
 	before, after := checksumtest.Statuses(func(status string) (sum base.Totals) {
 		for id := first; id < first+checksumtest.Run; id++ {
 			sum.Add(table.Measure(must.Get(table.ParseRow(nil, tenantRow{tenant, status}.text(id)))))
 		}
 		return sum
 	})
-	set := func(status string) {
+	rewrite := func(from, to int) {
 		var ops []client.Op
-		for id := first; id < first+checksumtest.Run; id++ {
-			s.rows[id] = tenantRow{tenant, status}
-			ops = append(ops, client.Put("tenanted", s.rows[id].text(id)))
+		for id := from; id < to; id++ {
+			if row, exists := s.rows[id]; exists {
+				ops = append(ops, client.Put("tenanted", row.text(id)))
+			}
 		}
 		must.Get(s.admin.Commit(s.ctx, ops...))
 	}
-	set(before)
-	return func(times int) {
-		for range times {
-			set(after)
+	end := first + checksumtest.Run
+	set := func(status string) {
+		for id := first; id < end; id++ {
+			s.rows[id] = tenantRow{tenant, status}
 		}
+		rewrite(first, end)
 	}
+	set(before)
+	return func() { set(after) }, func() { rewrite(end, end+200) }
 }
 
 // snapshot takes one, and returns a function that checks each tenant's slice of it while during runs, and deletes it.
@@ -298,21 +302,25 @@ func TestAStandingCopyMissesNoChangeThatCancelsInItsTotals(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			runTenanted(t, Options{Seed: seed, Storage: 1, Export: 1}, func(s *tenanted) {
 				for _, way := range s.Rand.Perm(3) {
-					change := s.writeRun()
+					change, repeat := s.writeRun()
 					time.Sleep(70 * time.Second) // the files are built again
 					switch m := s.Export[0]; way {
 					case 0:
 						s.Note("the node restarts after the change")
-						change(1)
+						change()
 						m.Restart()
 					case 1:
 						s.Note("the node is down during the change")
 						m.Kill()
-						change(1)
+						change()
 						m.Start()
 					default:
 						s.Note("the log is made again, since most of it repeats")
-						change(300)
+						change()
+						for range 12 {
+							repeat()
+							time.Sleep(2 * time.Second) // the log would not have each of them if they came at once
+						}
 					}
 					s.AwaitWhole()
 					time.Sleep(10 * time.Second)
