@@ -86,18 +86,21 @@ func (s *Step) takePage(ctx context.Context, span base.Span) (cost time.Duration
 	if err != nil {
 		return 0, err
 	}
-	if !s.DryRun {
-		if affordable := s.afford(rows); affordable < len(rows) {
-			next, rows, s.Blocked = rows[affordable].Key, rows[:affordable], true
-		}
-		for some := range slices.Chunk(rows, txnRows) {
-			if err := s.delete(ctx, some); err != nil {
-				return 0, err
-			}
-			s.Table.Pace(ctx, time.Duration(len(some))*deleteCost) // the step ends only between pages
-		}
+	if s.DryRun {
+		s.Matched, s.Rest.Start = s.Matched+int64(len(rows)), next
+		return cost, nil
 	}
-	s.Matched, s.Rest.Start = s.Matched+int64(len(rows)), next
+	if affordable := s.afford(rows); affordable < len(rows) {
+		next, rows, s.Blocked = rows[affordable].Key, rows[:affordable], true
+	}
+	for some := range slices.Chunk(rows, txnRows) {
+		if err := s.delete(ctx, some); err != nil {
+			return 0, err
+		}
+		s.Matched, s.Rest.Start = s.Matched+int64(len(some)), some[len(some)-1].Key.Next()
+		s.Table.Pace(ctx, time.Duration(len(some))*deleteCost) // the step ends only between pages
+	}
+	s.Rest.Start = next
 	return cost, nil
 }
 
@@ -130,32 +133,34 @@ func (s *Step) afford(rows []ranges.Found) int {
 }
 
 // delete deletes rows at the versions that it was given, but for those after the cutoff. If one has changed, it goes on with the others.
+// It counts nothing if it fails, since the next step meets the same rows.
 func (s *Step) delete(ctx context.Context, rows []ranges.Found) error {
-	var ops []txn.Op
-	var keys []base.Key
-	for _, found := range rows {
-		if found.TS > s.Cutoff {
-			s.Busy++
-			continue
+	for busy := int64(0); ; {
+		var ops []txn.Op
+		var keys []base.Key
+		for _, found := range rows {
+			if found.TS > s.Cutoff {
+				busy++
+				continue
+			}
+			ops = append(ops, txn.Op{Kind: txn.Delete, Table: s.Selection.Source(), Key: found.Key, IfVersion: &found.TS})
+			keys = append(keys, found.Key)
 		}
-		ops = append(ops, txn.Op{Kind: txn.Delete, Table: s.Selection.Source(), Key: found.Key, IfVersion: &found.TS})
-		keys = append(keys, found.Key)
+		var err error
+		if len(ops) > 0 {
+			err = s.Table.Commit(ctx, ops)
+		}
+		if err == nil {
+			s.Deleted, s.Busy = s.Deleted+int64(len(ops)), s.Busy+busy
+		}
+		if base.CodeOf(err) != base.ConditionFailed {
+			return err
+		}
+		rows, err = s.reread(ctx, keys)
+		if err != nil {
+			return err
+		}
 	}
-	if len(ops) == 0 {
-		return nil
-	}
-	err := s.Table.Commit(ctx, ops)
-	if err == nil {
-		s.Deleted += int64(len(ops))
-	}
-	if base.CodeOf(err) != base.ConditionFailed {
-		return err
-	}
-	rows, err = s.reread(ctx, keys)
-	if err != nil {
-		return err
-	}
-	return s.delete(ctx, rows)
 }
 
 func (s *Step) reread(ctx context.Context, keys []base.Key) (rows []ranges.Found, _ error) {

@@ -26,6 +26,7 @@ type memoryTable struct {
 	now          base.Timestamp
 	read         int
 	beforeCommit func()
+	failure      error // if set, Commit gives it
 	pagesInStep  int
 	pages        int
 }
@@ -65,6 +66,9 @@ func (t *memoryTable) ReadKeys(context.Context, []base.Key, int) (map[base.Key]r
 
 func (t *memoryTable) Commit(_ context.Context, ops []txn.Op) error {
 	t.beforeCommit()
+	if t.failure != nil {
+		return t.failure
+	}
 	if slices.ContainsFunc(ops, func(op txn.Op) bool { return op.IfVersion != nil && *op.IfVersion != t.rows[op.Key].TS }) {
 		return base.Errorf(base.ConditionFailed, "a row has changed")
 	}
@@ -137,6 +141,21 @@ func TestAStepThatIsHeldUpSparesEveryLaterWrite(t *testing.T) {
 			must.Equal(t, "deleted by each, and left", []int64{repeat.Deleted, late.Deleted, int64(len(table.rows))}, []int64{1000, 0, 1000})
 		}
 	}
+}
+
+func TestAStepThatFailsWithinAPageCountsEachRowOnce(t *testing.T) {
+	table, commits := newMemoryTable(), 0
+	step := table.stepWhere("id", "<", 100)
+	table.put(0, 0)
+	table.put(txnRows, 0)
+	table.beforeCommit = func() {
+		commits++
+		table.failure = map[int]error{2: base.Errorf(base.Unavailable, "no leader")}[commits]
+	}
+	must.Equal(t, "the failure", base.CodeOf(step.Run(t.Context())), base.Unavailable)
+	must.Equal(t, "matched, deleted and busy by then", []int64{step.Matched, step.Deleted, step.Busy}, []int64{txnRows, txnRows - 1, 1})
+	must.Do(step.Run(t.Context()))
+	must.Equal(t, "those at the end", []int64{step.Matched, step.Deleted, step.Busy}, []int64{100, 98, 2})
 }
 
 func FuzzCursor(f *testing.F) {
