@@ -117,7 +117,9 @@ func TestABackupRemembersItsFlags(t *testing.T) {
 		b.stop()
 	}
 	entries := must.Get(filepath.Glob(filepath.Join(r.location("b"), "journal/*")))
-	last := decode[struct{ Content struct{ Terms map[string]any } }](must.Get(os.ReadFile(entries[len(entries)-1]))).Content.Terms
+	last := decode[struct {
+		Content struct{ Terms map[string]any }
+	}](must.Get(os.ReadFile(entries[len(entries)-1]))).Content.Terms
 	must.Equal(t, "the interval and what is kept", []any{last["every_ns"], last["keep_ns"]}, []any{1e9, 90 * 86400e9})
 }
 

@@ -155,9 +155,9 @@ func sliceOf(g client.Grant) schema.Slice { return schema.Slice{Columns: g.Colum
 func newKeysRotateCommand(flags *clientFlags) *cobra.Command {
 	var overlap time.Duration
 	cmd := &cobra.Command{
-		Use:     "rotate NAME",
-		Short:   "Give a key a new secret and print it, this once",
-		Long:    `Rotate prints a key's new secret. The key keeps its settings and its exports.
+		Use:   "rotate NAME",
+		Short: "Give a key a new secret and print it, this once",
+		Long: `Rotate prints a key's new secret. The key keeps its settings and its exports.
 
 The URLs and S3 credentials that were given to the old secret stop working with it.
 A pull that has the old secret goes on when it is run again with the new one.`,
