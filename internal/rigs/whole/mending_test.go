@@ -131,8 +131,12 @@ const hiddenRow = "/v1/tables/memos/row?id=15"
 func hideBeneath(t *testing.T, deleted []int, then func(c *Cluster, isCurrent func())) {
 	eachSeed(t, Options{Storage: 2}, func(c *Cluster) {
 		c.Clients.Rest(true)
-		table := newMemos(c, 30)
-		c.AwaitWhole()
+		table := newMemos(c, 0)
+		c.AwaitWhole() // or a new replica's flush could put the row in one block with another table's, which has deletions
+		table.may = make([][]string, 30)
+		for id := range table.may {
+			c.Must(func(m *Machine) error { return table.put(m, id) })
+		}
 		memo, version := table.current(15)
 		for _, m := range c.Storage {
 			m.Stop() // which flushes the rows
