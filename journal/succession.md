@@ -34,6 +34,8 @@ Export nodes are witnesses of a farewell, which is no vote. If the meta group is
 The last has the limit that [such a machine always had](confirmed-replicas.md#what-no-rule-can-reach): half of its witnesses have run on, and have heard nothing of it since the snapshot, and the others are silent.
 To them that is exactly a crash beside a dead node.
 
+**A word also [lapses](bugs/marker-outlasts-run.md),** after 10 s for a marker and 30 s for a farewell, since a run that an operator has vouched for needs no quorum that would shut the old line out.
+
 ## The models
 
 `identity`'s model calls the product's rule. A node starts, writes, crashes, stops and reboots, its disk is imaged and put back, and any of its peers answer or restart. In 331,696 states of two peers and three starts, every successor has every write of its line.

@@ -457,8 +457,8 @@ func (z *Mover) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Waivers == nil {
 		zb0001Len--
@@ -475,6 +475,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Grants == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.Clock == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -627,6 +631,11 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Grants"
 			o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x73)
 			o = msgp.AppendBool(o, z.Grants)
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "Clock"
+			o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
+			o = msgp.AppendDuration(o, z.Clock)
 		}
 	}
 	return
@@ -894,6 +903,12 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Grants")
 				return
 			}
+		case "Clock":
+			z.Clock, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Clock")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -930,7 +945,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.CountsIn.Msgsize()
 	}
-	s += 7 + msgp.Uint64Size + 7 + msgp.BoolSize
+	s += 7 + msgp.Uint64Size + 7 + msgp.BoolSize + 6 + msgp.DurationSize
 	return
 }
 

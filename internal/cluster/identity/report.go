@@ -15,6 +15,7 @@ package identity
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
@@ -62,6 +63,8 @@ type Report struct {
 	MadeUp uint64 `msg:",omitempty" since:"5"`
 	// Grants says that the asker may succeed the run that it named, as far as this process is concerned.
 	Grants bool `msg:",omitempty" since:"6"`
+	// Clock is for how long the process has run.
+	Clock time.Duration `msg:",omitempty" since:"7"`
 }
 
 // Waiver records that a node went on, in a way that no quorum would correct, while some members were not heard.

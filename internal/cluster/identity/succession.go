@@ -2,16 +2,26 @@ package identity
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // A process succeeds the last one, with its confirmations, if the log ends where that one's last word says, and if enough of the
 // processes that ran beside that one are still running, and know of nothing later. The two are then like one process that was paused.
-// See journal/succession.md.
+//
+// A word is for the very next run. A later line that a quorum has confirmed shuts its successor out, but one that an operator has vouched for
+// may be unknown to the witnesses. So a word lapses, and such a vouch takes effect only once it has. See journal/succession.md.
 
-// FarewellsSince is the first version in which a node grants a succession.
-const FarewellsSince base.Version = 6
+// SuccessionsSince is the first version in which every release that can run a folder lets words lapse before a vouch.
+const SuccessionsSince base.Version = 7
+
+const (
+	// A successor's run must begin within MarkerLife of a crash, or within FarewellLife of an orderly stop.
+	MarkerLife, FarewellLife = 10 * time.Second, 30 * time.Second
+	// LapseMargin allows for clocks that differ in their rates.
+	LapseMargin = 500 * time.Millisecond
+)
 
 // lineLength bounds the runs of one line. A line begins with a run that succeeds none, whose number is a multiple of this.
 const lineLength = 1 << 10
@@ -30,6 +40,10 @@ type LastWord struct {
 	Witnesses []uint64
 	// Farewell says that the word is on the disk, where an image can bring it back. Otherwise it is a marker, in the machine's memory.
 	Farewell bool
+	// Lapse is the machine's uptime at which a marker does.
+	Lapse time.Duration
+	// Lapses has the same for a farewell, by the [Report.Clock] of each witness, since the machine may reboot.
+	Lapses []time.Duration
 }
 
 // Successor returns the number of the run that succeeds the word's. No other line can come between the two, so whoever refuses one refuses both.
@@ -37,22 +51,44 @@ func (w LastWord) Successor() uint64 { return w.Run + 1 }
 
 // Fits reports whether a process has the log of which the word speaks. No quorum watches over a lone voter, so that always begins a line.
 func (w LastWord) Fits(self Self, line uint64) bool {
-	return w.Token == self.Token && w.Line == line && w.Seq <= self.Seq && w.Successor()%lineLength != 0 && !self.Alone && !self.Behind && !self.Moving
+	return self.Version >= SuccessionsSince && w.Token == self.Token && w.Line == line && w.Seq <= self.Seq &&
+		w.Successor()%lineLength != 0 && !self.Alone && !self.Behind && !self.Moving
 }
 
-// Upheld reports whether a round of answers lets a process succeed the one that left a word.
+// Upheld reports whether a round of answers lets a process succeed the one that left a word, at some uptime of its machine.
 //
 // A marker needs half of its witnesses. A farewell needs so many that any two such sets meet: over half, or half with the first.
-func (w LastWord) Upheld(self Self, answers Answers) bool {
+func (w LastWord) Upheld(self Self, answers Answers, uptime time.Duration) bool {
 	kin := newRound(self, answers).kin
-	if len(w.Witnesses) == 0 || kin.any(func(p heard) bool { return p.Seen > self.Seq || p.Run.Number > w.Run }) {
+	lapsed := !w.Farewell && uptime >= w.Lapse
+	if lapsed || len(w.Witnesses) == 0 || kin.any(func(p heard) bool { return p.Seen > self.Seq || p.Run.Number > w.Run }) {
 		return false
 	}
+	grants := func(p heard) bool {
+		i := slices.Index(w.Witnesses, p.Process)
+		return p.Grants && i < len(w.Lapses) && p.Clock < w.Lapses[i]
+	}
 	refuses := func(process uint64) bool {
-		return !kin.any(func(p heard) bool { return p.Process == process && (p.Grants || !w.Farewell) })
+		return !kin.any(func(p heard) bool { return p.Process == process && (!w.Farewell || grants(p)) })
 	}
 	upholders := len(slices.DeleteFunc(slices.Clone(w.Witnesses), refuses))
 	return 2*upholders > len(w.Witnesses) || 2*upholders == len(w.Witnesses) && (!w.Farewell || !refuses(w.Witnesses[0]))
+}
+
+// VouchDelay returns how long a run must have lasted before a vouch takes effect, given whether its folder had a farewell.
+// There is none if every other storage node knows of the run, since each then refuses the successors of earlier ones.
+//
+// Nothing tells a process whether the last has left a marker on another machine, or in another container.
+func VouchDelay(self Self, run uint64, hadFarewell bool, answers Answers) time.Duration {
+	r := newRound(self, answers)
+	unaware := func(p heard) bool { return p.Running && p.Run.Number < run }
+	switch {
+	case self.Version < SuccessionsSince, len(r.silent()) == 0 && !r.storage.any(unaware):
+		return 0
+	case hadFarewell:
+		return FarewellLife + LapseMargin
+	}
+	return MarkerLife + LapseMargin
 }
 
 // Grants has the last succession that a process has granted for each node. It must never be saved, or an image would bring it back.

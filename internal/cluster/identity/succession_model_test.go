@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -12,7 +13,8 @@ import (
 // In this model, node 1 starts, writes, crashes and stops in order, and its machine reboots. Its disk can be imaged and put back at any time.
 // Any of its peers may answer a start, hear of a run, or restart. None ever sees a Seq, which could only refuse more successors.
 // A successor must have every write of its line, and no other line may be numbered between it and its predecessor.
-// Package quorum's model shows that this is enough.
+// Package quorum's model shows that this is enough, unless an operator vouches. So in some searches a run may also be vouched for, or be on
+// another machine, and time passes. No process may then succeed one from before a line that was vouched for.
 
 const mostPeers = 3
 
@@ -20,6 +22,7 @@ const mostPeers = 3
 type word struct {
 	line, run, seq  uint64
 	witnesses, gone uint8
+	age             time.Duration
 }
 
 type nodeDisk struct {
@@ -37,6 +40,12 @@ type successionWorld struct {
 	lines          [5]uint64 // by the start that began each
 	known          [mostPeers]uint64
 	granted        [mostPeers]grant
+
+	elsewhere   bool          // the process runs where it cannot touch the marker
+	ran         time.Duration // for how long it has
+	hadFarewell bool
+	wentBack    bool   // so no operator vouches
+	vouched     uint64 // the last line that was vouched for
 }
 
 type successionFlaw int
@@ -50,11 +59,16 @@ const (
 	markerLagsTheLog
 	markerIsOnTheDisk
 	linesAreNotAligned
+	markerNeverLapses
+	farewellNeverLapses
+	vouchDoesNotWait
+	vouchForgetsTheFarewell
 )
 
 type successionSearch struct {
 	peers, starts         int
 	flaw                  successionFlaw
+	vouches               bool
 	fault                 string
 	byMarker, byFarewells bool
 }
@@ -63,17 +77,24 @@ func (m *successionSearch) next(w successionWorld) (all []successionWorld) {
 	step := func(change func(*successionWorld)) {
 		next := w
 		change(&next)
+		if next.run == 0 {
+			next.ran, next.hadFarewell = 0, false
+		}
 		all = append(all, next)
 	}
 	step(func(w *successionWorld) { w.image = w.disk })
-	step(func(w *successionWorld) { w.run, w.disk = 0, w.image })
+	step(func(w *successionWorld) { w.run, w.disk, w.wentBack = 0, w.image, m.vouches })
 	step(func(w *successionWorld) { w.run = 0 })
 	step(func(w *successionWorld) { w.run, w.marker = 0, word{} })
-	for i := range m.peers {
+	for i := 0; i < m.peers && !m.vouches; i++ { // these only refuse more successors
 		step(func(w *successionWorld) { w.known[i] = max(w.known[i], w.run) })
 		step(func(w *successionWorld) { m.restartPeer(w, i) })
 	}
-	if w.run != 0 && int(w.writes) < len(w.lineOf) {
+	if m.vouches {
+		step(passTime)
+		step(m.vouch)
+		step(func(w *successionWorld) { w.elsewhere = w.elsewhere != (w.run == 0) })
+	} else if w.run != 0 && int(w.writes) < len(w.lineOf) {
 		step(m.write)
 	}
 	for some := range uint8(1) << m.peers {
@@ -84,6 +105,31 @@ func (m *successionSearch) next(w successionWorld) (all []successionWorld) {
 		}
 	}
 	return all
+}
+
+// passTime takes the least step in which a marker lapses. A running process renews its own.
+func passTime(w *successionWorld) {
+	const step = MarkerLife + LapseMargin
+	for _, left := range []*word{&w.marker, &w.disk.farewell, &w.image.farewell} {
+		if left.run != 0 && (left.run != w.run || left != &w.marker) && left.age < FarewellLife {
+			left.age += step
+		}
+	}
+	if w.run != 0 && w.ran < FarewellLife {
+		w.ran += step
+	}
+}
+
+// vouch goes on while a storage node is silent.
+func (m *successionSearch) vouch(w *successionWorld) {
+	delay := VouchDelay(modelSelf(), w.run, w.hadFarewell && m.flaw != vouchForgetsTheFarewell, nil)
+	if w.run != 0 && !w.wentBack && (w.ran >= delay || m.flaw == vouchDoesNotWait) {
+		w.vouched = w.disk.line
+	}
+}
+
+func modelSelf() Self {
+	return with(selfOf(starting(1, rosterOf(1, 2, 3, 4, 5))), func(s *Self) { s.Version = SuccessionsSince })
 }
 
 func (m *successionSearch) restartPeer(w *successionWorld, i int) {
@@ -108,23 +154,30 @@ func (m *successionSearch) write(w *successionWorld) {
 func (m *successionSearch) stop(w *successionWorld, witnesses uint8) {
 	w.disk.farewell = word{line: w.disk.line, run: w.run, seq: w.disk.seq, witnesses: witnesses}
 	w.run = 0
-	if m.flaw != markerStaysBesideFarewell {
+	if m.flaw != markerStaysBesideFarewell && !w.elsewhere {
 		w.marker = word{}
 	}
 }
 
 func (m *successionSearch) start(w *successionWorld, answering uint8) {
 	w.starts++
-	self := selfOf(starting(1, rosterOf(1, 2, 3, 4, 5)))
+	self := modelSelf()
 	self.Seq = w.disk.seq
-	left, isFarewell := w.marker, w.marker.run == 0
+	left, isFarewell := w.marker, w.marker.run == 0 || w.elsewhere
 	if isFarewell {
 		left = w.disk.farewell
 	}
-	last := LastWord{Token: self.Token, Line: left.line, Run: left.run, Seq: left.seq, Farewell: isFarewell}
+	if m.flaw == markerNeverLapses && !isFarewell || m.flaw == farewellNeverLapses && isFarewell {
+		left.age = 0
+	}
+	last := LastWord{
+		Token: self.Token, Line: left.line, Run: left.run, Seq: left.seq, Farewell: isFarewell,
+		Lapse: MarkerLife, Lapses: slices.Repeat([]time.Duration{FarewellLife}, m.peers),
+	}
 	fits, answers, floor := left.run != 0 && last.Fits(self, w.disk.line), Answers{}, w.disk.seq
 	for i := range m.peers {
 		p := serving(base.NodeID(i+2), self.Roster)
+		p.Clock = left.age
 		if left.witnesses&(1<<i) != 0 {
 			last.Witnesses = append(last.Witnesses, p.Process)
 		}
@@ -143,12 +196,15 @@ func (m *successionSearch) start(w *successionWorld, answering uint8) {
 	if m.flaw == halfGrantAFarewell && answering&1 == 0 {
 		slices.Reverse(last.Witnesses)
 	}
-	if fits && last.Upheld(self, answers) {
+	if fits && last.Upheld(self, answers, left.age) {
 		m.succeed(w, last)
 	} else {
 		m.beginLine(w, floor)
 	}
-	w.disk.farewell, w.marker = word{}, word{line: w.disk.line, run: w.run, seq: w.disk.seq, witnesses: 1<<m.peers - 1}
+	w.ran, w.hadFarewell = 0, m.vouches && w.disk.farewell.run != 0
+	if !w.elsewhere {
+		w.marker = word{line: w.disk.line, run: w.run, seq: w.disk.seq, witnesses: 1<<m.peers - 1}
+	}
 	if m.flaw == markerIsOnTheDisk {
 		w.disk.farewell = w.marker
 	}
@@ -161,6 +217,9 @@ func (m *successionSearch) succeed(w *successionWorld, last LastWord) {
 		if w.lineOf[k] == w.disk.line && w.disk.writes&(1<<k) == 0 {
 			m.fault = "a successor lacks a write of its line"
 		}
+	}
+	if vouched := slices.Index(w.lines[:], w.vouched); vouched > slices.Index(w.lines[:], last.Line) {
+		m.fault = "a successor passes over a line that was vouched for"
 	}
 	if slices.Contains(w.lines[:], w.run) {
 		m.fault = "a successor has the number of a later line"
@@ -178,8 +237,7 @@ func (m *successionSearch) beginLine(w *successionWorld, floor uint64) {
 	w.lines[w.starts], w.disk.line, w.disk.seq = w.run, w.run, w.run
 }
 
-func searchSuccessions(peers, starts int, flaw successionFlaw) (m successionSearch, states int) {
-	m = successionSearch{peers: peers, starts: starts, flaw: flaw}
+func (m successionSearch) search() (_ successionSearch, states int) {
 	seen := map[successionWorld]bool{}
 	for queue := []successionWorld{{}}; len(queue) > 0 && m.fault == ""; queue = queue[1:] {
 		for _, next := range m.next(queue[0]) {
@@ -197,7 +255,7 @@ func TestASuccessorHasEveryWriteOfItsLine(t *testing.T) {
 		bounds = append(bounds, [2]int{2, 3}, [2]int{3, 3})
 	}
 	for _, b := range bounds {
-		m, states := searchSuccessions(b[0], b[1], soundSuccession)
+		m, states := successionSearch{peers: b[0], starts: b[1]}.search()
 		must.Equal(t, "the fault, and whether both kinds of word were taken", []any{m.fault, m.byMarker, m.byFarewells}, []any{"", true, true})
 		t.Log(b[0], "peers,", b[1], "starts:", states, "states")
 	}
@@ -213,7 +271,48 @@ func TestEachPartOfASuccessionIsNeeded(t *testing.T) {
 		"a running process's word is on its disk": markerIsOnTheDisk,
 		"a line may begin at any number":          linesAreNotAligned,
 	} {
-		m, _ := searchSuccessions(2, 3, flaw)
+		m, _ := successionSearch{peers: 2, starts: 3, flaw: flaw}.search()
 		must.Equal(t, fmt.Sprint("whether there is a fault if ", name), m.fault != "", true)
 	}
+}
+
+func TestNoSuccessorPassesOverARunThatWasVouchedFor(t *testing.T) {
+	if !longSearches {
+		t.Skip("set TIDEMARK_LONG_TESTS=1 to run it")
+	}
+	m, states := successionSearch{peers: 1, starts: 3, vouches: true}.search()
+	must.Equal(t, "the fault, and whether both kinds of word were taken", []any{m.fault, m.byMarker, m.byFarewells}, []any{"", true, true})
+	t.Log(states, "states")
+	for name, flaw := range map[string]successionFlaw{
+		"a marker never lapses":                    markerNeverLapses,
+		"a farewell never lapses":                  farewellNeverLapses,
+		"a vouch takes effect at once":             vouchDoesNotWait,
+		"a vouch waits only for a marker to lapse": vouchForgetsTheFarewell,
+	} {
+		m, _ := successionSearch{peers: 1, starts: 3, vouches: true, flaw: flaw}.search()
+		must.Equal(t, fmt.Sprint("the fault if ", name), m.fault, "a successor passes over a line that was vouched for")
+	}
+}
+
+// An earlier release may have run the folder since, and would have let a vouch take effect at once.
+func TestNoWordFitsWhileAnEarlierReleaseCanRunTheFolder(t *testing.T) {
+	self := modelSelf()
+	last := LastWord{Token: self.Token, Line: lineLength, Run: lineLength, Seq: self.Seq}
+	earlier := with(self, func(s *Self) { s.Version-- })
+	must.Equal(t, "whether it fits", []bool{last.Fits(self, lineLength), last.Fits(earlier, lineLength)}, []bool{true, false})
+}
+
+func TestAVouchWaitsOnlyIfAStorageNodeMayNotKnowOfItsRun(t *testing.T) {
+	const run = 2 * lineLength
+	self := with(modelSelf(), func(s *Self) { s.Roster = rosterOf(1, 2, 3, exporter) })
+	knowing := func(node base.NodeID) Report {
+		return with(serving(node, self.Roster), func(r *Report) { r.Run.Number = run })
+	}
+	waits := func(self Self, reports ...Report) bool {
+		return VouchDelay(self, run, false, answersOf(reports...)) > 0
+	}
+	must.Equal(t, "if both know", waits(self, knowing(2), knowing(3)), false)
+	must.Equal(t, "if one is silent", waits(self, knowing(2)), true)
+	must.Equal(t, "if one has not admitted it", waits(self, knowing(2), serving(3, self.Roster)), true)
+	must.Equal(t, "if one was given up", waits(with(self, func(s *Self) { s.GivenUp = []base.NodeID{3} }), knowing(2)), false)
 }

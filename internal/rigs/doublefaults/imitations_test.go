@@ -71,6 +71,47 @@ func TestNoOldDiskPassesForARestart(t *testing.T) {
 	}
 }
 
+// b goes on with a by a vouch, and without a succession, while the only witness of b's last word hears nothing. b is then put back beside that witness.
+func TestAWordDoesNotOutlastARunThatWasVouchedFor(t *testing.T) {
+	for name, story := range map[string]func(s *stage) (putBack func()){
+		"a marker that the run could not replace": func(s *stage) func() {
+			reveal := s.b.HideMemory()
+			image := s.b.Image()
+			return func() { reveal(); s.b.PutFolderBack(image) }
+		},
+		"a farewell that the run was not granted": func(s *stage) func() {
+			s.b.Stop()
+			image := s.b.Image()
+			return func() { s.b.PutBack(image) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, whole.Options{Seed: *firstSeed, Storage: 3}, func(s *stage) {
+				witness := s.a // the first, which is enough for a farewell
+				s.a = whole.Without(s.Storage, witness, s.b)[0]
+				putBack := story(s)
+				s.Isolate(witness)
+				s.b.Start()
+				time.Sleep(2 * time.Second)
+				s.VouchThrough(s.b)
+				s.mustCount(s.a, s.b)
+				s.a.PowerOff()
+				before := s.Logged(succession)
+				putBack()
+				s.Heal()
+				s.b.Start()
+				time.Sleep(15 * time.Second)
+				s.mustNotForget(s.b, witness)
+				if s.Logged(succession) != before {
+					s.Fatalf("the old disk was taken for the latest")
+				}
+				s.a.Start()
+				s.Mend()
+			})
+		})
+	}
+}
+
 // b's zone returns, and goes on with a's while the third hears nothing. One of its disks is then put back, and it meets only the third.
 func TestAZoneWithAnOldDiskBreaksNoTieTwice(t *testing.T) {
 	needLongStories(t)

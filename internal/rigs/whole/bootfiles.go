@@ -74,6 +74,13 @@ func (m *Machine) Wake(h Hibernation) {
 	m.do("put its memory back", func() { m.memory = h.memory.clone() })
 }
 
+// HideMemory kills the node, and has the next processes run without the files in the machine's memory, as in another container. The result undoes that.
+func (m *Machine) HideMemory() (reveal func()) {
+	var hidden *bootFiles
+	m.do("hide its memory", func() { m.end(false); hidden, m.memory = m.memory, newBootFiles() })
+	return func() { m.do("reveal its memory", func() { m.end(false); m.memory = hidden }) }
+}
+
 // PutFolderBack kills the node, and gives the disk the contents of an image. The machine does not reboot.
 func (m *Machine) PutFolderBack(image Image) {
 	m.do("put a folder back", func() { m.end(false); m.stored, m.Harmed = image, true })

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
 )
 
 func TestANodeThatIsRestartedJustAfterAnothersCrashNeedsNoOperator(t *testing.T) {
@@ -64,6 +66,7 @@ func TestAClusterThatIsStoppedNodeByNodeKeepsItsVoters(t *testing.T) {
 		c.Storage[1].Start()
 		time.Sleep(3 * time.Second)
 		c.Vouch()
+		time.Sleep(identity.FarewellLife - 3*time.Second) // until then, the third node could grant the successors of old images
 		c.MustServe(20 * time.Second)
 	})
 }

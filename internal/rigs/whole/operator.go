@@ -145,6 +145,12 @@ func (c *Cluster) Vouch() {
 	c.Must(c.vouchAt)
 }
 
+// VouchThrough gives that word for the nodes that one machine reaches.
+func (c *Cluster) VouchThrough(m *Machine) {
+	c.Note("vouch for the disks")
+	c.Must(func(*Machine) error { return c.vouchAt(m) })
+}
+
 func (c *Cluster) vouchAt(m *Machine) error {
 	var runs json.RawMessage
 	if err := m.callWithSecret(http.MethodGet, "/v1/nodes/vouch", "", &runs); err != nil {

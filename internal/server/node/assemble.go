@@ -82,7 +82,7 @@ func (n *node) standingDir() string { return filepath.Join(n.CacheDir, standing.
 // assembleMembership makes the parts by which the node becomes a member, and stays one.
 func (n *node) assembleMembership() {
 	n.peers = peers.New(n.life, peers.Config{
-		Addr: n.Addr, Join: n.Join, Folder: n.folder, Transport: n.transport, Book: n.book, Directory: n.directory, Catalog: n.catalog,
+		Addr: n.Addr, Join: n.Join, Clock: n.Clock, Folder: n.folder, Transport: n.transport, Book: n.book, Directory: n.directory, Catalog: n.catalog,
 		Logger: n.Logger, Log: n.log.Load, Host: n.host, Orders: func() (bool, []base.NodeID) { return n.operator.Orders() },
 		Vouching: func() bool { return n.inquiry.IsVouching() },
 	})
@@ -108,7 +108,7 @@ func (n *node) assembleMembership() {
 		Checkpoint: func() { wait.AtMost(drainTime, n.host().Checkpoint) },
 	})
 	n.lastWords = carryover.New(n.life, carryover.Config{
-		Zone: n.Zone, Folder: n.folder, Book: n.book, Peers: n.peers, Logger: n.Logger, Log: n.log.Load, OpenBootFile: n.OpenBootFile,
+		Zone: n.Zone, Clock: n.Clock, Folder: n.folder, Book: n.book, Peers: n.peers, Logger: n.Logger, Log: n.log.Load, OpenBootFile: n.OpenBootFile,
 	})
 	n.housekeeper = housekeeping.New(n.life, housekeeping.Config{
 		Folder: n.folder, Book: n.book, Ranges: &n.ranges, Directory: n.directory, Catalog: n.catalog, Peers: n.peers, Logger: n.Logger, Log: n.log.Load,

@@ -74,7 +74,7 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	upkeep.SpendReserve(n.FS, n.Dir, n.Logger) // the disk may have filled during that wait
-	if self := n.peers.Facts(); word != nil && permit.Floor <= max(self.Seq, word.Run) && word.Upheld(self, permit.Answers) {
+	if self := n.peers.Facts(); word != nil && permit.Floor <= max(self.Seq, word.Run) && word.Upheld(self, permit.Answers, n.Clock.Uptime()) {
 		n.Logger.Info("this process succeeds the last, and keeps its replicas' confirmations", "farewell", word.Farewell)
 		n.run, n.inheritedTrust, n.succeeded = word.Successor(), word.Trust, word
 		return n.membership.Succeed(n.run)

@@ -19,6 +19,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
 	"github.com/quarrytide/tidemark/internal/system/bootfile"
+	"github.com/quarrytide/tidemark/internal/system/boottime"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
@@ -32,6 +33,7 @@ const (
 // Config is the parts of a node that a [Keeper] works with.
 type Config struct {
 	Zone   string
+	Clock  boottime.Clock
 	Folder *folder.Folder
 	Book   *route.Book
 	Peers  *peers.Service
@@ -95,7 +97,6 @@ func (k *Keeper) Begin(run uint64, inherited *Word) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.cfg.Peers.Claim(0)
-	k.cfg.Folder.DropFarewell()
 	k.open()
 	log := k.cfg.Log()
 	k.word = Word{LastWord: identity.LastWord{Token: k.cfg.Folder.Identity().Token, Line: log.Gaps().End(), Run: run}}
@@ -111,11 +112,30 @@ func (k *Keeper) Begin(run uint64, inherited *Word) {
 		k.marker = nil
 		return
 	}
+	k.writeMarker()
+}
+
+// writeMarker starts the marker's life afresh. The caller holds k.mu.
+func (k *Keeper) writeMarker() {
+	k.word.Lapse = k.cfg.Clock.Uptime() + identity.MarkerLife
 	k.marker.write(k.word)
+}
+
+// dropLapsedFarewell leaves the last process's farewell in place until it has lapsed, since the next must know if one may still be granted.
+func (k *Keeper) dropLapsedFarewell() {
+	if wait.For(k.life, identity.FarewellLife+identity.LapseMargin) != nil {
+		return
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.erased { // or else it may be this process's own
+		k.cfg.Folder.DropFarewell()
+	}
 }
 
 // Run keeps the marker up to date.
 func (k *Keeper) Run(host *replica.Host) {
+	go k.dropLapsedFarewell()
 	for pause := renewEvery; k.marker != nil && wait.For(k.life, pause) == nil; {
 		trust := host.DiskTrust()
 		var witnesses []uint64
@@ -139,7 +159,7 @@ func (k *Keeper) renew(trust replica.DiskTrust, witnesses []uint64) {
 	if len(witnesses) > 0 { // or else it is cut off just now
 		k.word.Witnesses = witnesses
 	}
-	k.marker.write(k.word)
+	k.writeMarker()
 }
 
 // candidates returns the members that may be witnesses. If the meta group is a pair with this node, that is only the partner,
@@ -170,11 +190,12 @@ func (k *Keeper) Erase() {
 type Witnesses struct {
 	processes []uint64
 	addrs     []string
+	lapses    []time.Duration
 }
 
 // CallWitnesses returns the peers that answer now. The storage nodes of its own zone, which may well stop with it, are left out if it has others.
 func (k *Keeper) CallWitnesses(ctx context.Context, host *replica.Host) (w Witnesses) {
-	if k.cfg.Folder.Role() != meta.StorageNode || k.cfg.Folder.Version() < identity.FarewellsSince {
+	if k.cfg.Folder.Role() != meta.StorageNode || k.cfg.Folder.Version() < identity.SuccessionsSince {
 		return w
 	}
 	members := k.candidates(host)
@@ -189,8 +210,9 @@ func (k *Keeper) CallWitnesses(ctx context.Context, host *replica.Host) (w Witne
 	}
 	answers := k.cfg.Peers.Ask(ctx, addrs)
 	for _, m := range members {
-		if r, answered := answers[m.Addr]; answered && r.Token == m.Token && r.Running {
+		if r, answered := answers[m.Addr]; answered && r.Token == m.Token && r.Running && r.Clock != 0 {
 			w.processes, w.addrs = append(w.processes, r.Process), append(w.addrs, m.Addr)
+			w.lapses = append(w.lapses, r.Clock+identity.FarewellLife)
 		}
 	}
 	return w
@@ -204,7 +226,8 @@ func (k *Keeper) LeaveFarewell(host *replica.Host, w Witnesses) {
 	k.Erase()
 	word := k.word
 	word.Trust = host.Seal()
-	word.Seq, word.Witnesses, word.Addrs, word.Farewell = k.cfg.Log().Seq(), w.processes, w.addrs, true
+	word.Seq, word.Farewell = k.cfg.Log().Seq(), true
+	word.Witnesses, word.Addrs, word.Lapses = w.processes, w.addrs, w.lapses
 	if err := k.cfg.Folder.SaveFarewell(word.encode()); err != nil {
 		k.cfg.Logger.Warn("could not leave a farewell, so this node's replicas must be confirmed anew", "error", err)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // wordFormat must change with the meaning of any field of a [Word]. One of another format is ignored.
-const wordFormat = 1
+const wordFormat = 2
 
 // Word is a process's last word, with what the process had learnt.
 type Word struct {

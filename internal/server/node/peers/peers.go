@@ -17,6 +17,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/server/node/directory"
 	"github.com/quarrytide/tidemark/internal/storage/raftlog"
 	"github.com/quarrytide/tidemark/internal/storage/replica"
+	"github.com/quarrytide/tidemark/internal/system/boottime"
 	"github.com/quarrytide/tidemark/internal/system/transport"
 )
 
@@ -35,6 +36,7 @@ const (
 type Config struct {
 	Addr      string
 	Join      []string
+	Clock     boottime.Clock
 	Folder    *folder.Folder
 	Transport *transport.Transport
 	Book      *route.Book

@@ -37,6 +37,9 @@ func (s *Service) Report() identity.Report {
 			r.MadeUp = id.Accepted[0][0]
 		}
 	}
+	if s.cfg.Folder.Version() >= identity.SuccessionsSince {
+		r.Clock = s.cfg.Clock.Now()
+	}
 	return r
 }
 

@@ -62,6 +62,7 @@ type Inquiry struct {
 	word        atomic.Int32    // a [word]
 	vouched     chan struct{}   // has a token once that has been set
 	lastWaiver  identity.Waiver // the last that a vouch made
+	delayed     sync.Once       // to say why a vouch waits
 	lastNumber  uint64          // of any waiver of this process; it needs mu
 
 	mu       sync.Mutex
