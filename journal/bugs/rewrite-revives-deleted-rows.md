@@ -9,6 +9,7 @@ The earlier test had deletions too, and passed. We suppose that its store compac
 
 **The fix** clears that option.
 
-**What is left.** A file that 0.5 has rewritten keeps its marks until it is compacted.
+**The files that 0.5 had rewritten** kept their marks until they were compacted. So until its folder has cluster version 7, a store looks at each table before Pebble opens it, and copies again any that has deletions and no filter. Only a rewritten file lacks one.
+A compaction would have done as well, but it needs room for the levels beneath and fails at their bad blocks. The cost is one look at each table's properties at those starts. A write that had already built on a revived row stays as it is.
 
-**The test** is `store.TestEveryRowIsRightOnceItsBadBlocksAreDropped`.
+**The tests** are `store.TestEveryRowIsRightOnceItsBadBlocksAreDropped` and `store.TestRowsThatAFileOfAnEarlierReleaseHasDeletedStayDeleted`, in which 499 of 500 deleted rows come back at a start that does not look.

@@ -32,39 +32,54 @@ func (s *Store) Rewrite(table TableFile) (taints []statemachine.Interval, _ erro
 	if table >= runFiles {
 		return s.undeletedValues(table)
 	}
-	disk, path := s.cfg.FS, s.pathOf(table)
-	old, err := disk.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) && !slices.Contains(s.TableFiles(), table) {
+	name := s.cfg.FS.PathBase(s.pathOf(table))
+	if _, err := s.cfg.FS.Stat(s.pathOf(table)); errors.Is(err, fs.ErrNotExist) && !slices.Contains(s.TableFiles(), table) {
 		return nil, nil
-	} else if err != nil {
-		return nil, err
 	}
-	draft := disk.PathJoin(s.cfg.importDir(), disk.PathBase(path))
+	err := s.prepareCopy(name, s.copyOptions(s.db.TableFormat()), func(skipped []statemachine.Interval) bool {
+		taints = s.undeleted(table, skipped)
+		taints = statemachine.Union(append(taints, s.severed(skipped)...))
+		return len(taints) == 0
+	})
+	return taints, err
+}
+
+func (s *Store) copyOptions(format sstable.TableFormat) sstable.WriterOptions {
+	options := s.options.MakeWriterOptions(6, format)
+	options.FilterPolicy = nil           // so that it is shorter, whichever block was bad
+	options.WritingToLowestLevel = false // or Pebble would hide its deletions from readers
+	return options
+}
+
+// prepareCopy copies all that can be read of a file. The copy is to take the file's place if the caller can spare what it lacks.
+func (s *Store) prepareCopy(name string, options sstable.WriterOptions, canSpare func(skipped []statemachine.Interval) bool) error {
+	disk := s.cfg.FS
+	path, draft := disk.PathJoin(s.cfg.Dir, name), disk.PathJoin(s.cfg.importDir(), name)
+	old, err := disk.Stat(path)
+	if err != nil {
+		return err
+	}
 	defer func() { _ = disk.Remove(draft) }() // unless it has been renamed
 	file, err := disk.Create(draft, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	options := s.options.MakeWriterOptions(6, s.db.TableFormat())
-	options.FilterPolicy = nil           // so that it is shorter, whichever block was bad
-	options.WritingToLowestLevel = false // or Pebble would hide its deletions from readers
 	w := sstable.NewRawWriter(objstorageprovider.NewFileWritable(file), options)
-	skipped, err := s.copyReadable(w, disk.PathBase(path))
+	skipped, err := s.copyReadable(w, name)
 	if err := errors.Join(err, w.Close()); err != nil {
-		return nil, err
+		return err
 	}
-	taints = s.undeleted(table, skipped)
-	taints = statemachine.Union(append(taints, s.severed(skipped)...))
-	if len(taints) > 0 {
-		return taints, nil
+	spared := canSpare(skipped)
+	if !spared {
+		return nil
 	}
 	if err := s.pad(draft, old.Size()); err != nil {
-		return nil, err
+		return err
 	}
 	if err := disk.Rename(draft, path+rewrittenSuffix); err != nil {
-		return nil, err
+		return err
 	}
-	return nil, s.witness.syncDir()
+	return s.witness.syncDir()
 }
 
 // undeleted returns the parts of some intervals of a file that no later file durably deletes.

@@ -118,6 +118,9 @@ func (s *Store) openDatabase() (err error) {
 		if err := errors.Join(dropBadOptions(s.cfg, s.options), s.witness.swapRewritten()); err != nil {
 			return err
 		}
+		if err := s.revealDeletions(); err != nil {
+			return err
+		}
 	}
 	s.options.FS, s.options.EventListener.ManifestCreated = s.witness, s.witness.makeCurrent
 	s.db, err = pebble.Open(s.cfg.Dir, s.options)
