@@ -75,6 +75,17 @@ It also rests on two choices of ours: that a cluster must survive a rollback whi
 
 Where the strays reach A and B, the argument does not hold. They then know that an old copy of F has run, and a second rollback would be beyond the fault model. That wait is an open part of [waits-for-operator](waits-for-operator.md), and no fix was tried.
 
+## A witness that comes after 128 restarts
+
+**How it showed.** No waiver awaits a store that joined after the images, or that watched a lone voter. A node kept only 128 such waivers, so after that many restarts the store had nothing to refute.
+
+**Fix.** A presumed waiver that is dropped now leaves its gaps, and its fellows', to the earliest that is kept of the same node. A gap takes 16 bytes where a waiver took about 200, and no format changes.
+Beyond 1,024 gaps the earliest are joined, so the record is bounded and still holds every Seq that was skipped.
+
+**Cost.** Both steps can only stop a cluster that would have gone on. A store that was away for over 1,150 restarts of a node stops it until a vouch, though nothing may be lost. So does one that saw each of two disks go back, at different times, and was then away for 128.
+
+**Tests.** `identity.TestAStoreThatNoWaiverAwaitsIsHeardAfterAnyNumberOfRestarts`, which was expected to fail, and `identity.TestAStoreThatJoinedAfterTwoImagesIsHeardAfterAnyNumberOfRestarts`.
+
 ## What is left
 
 These are [not shown to be forced](../forced-losses.md#c-a-late-witness). In each, the data is kept and the node says so, but the cluster is not stopped. Each has a marked test.
@@ -83,7 +94,6 @@ These are [not shown to be forced](../forced-losses.md#c-a-late-witness). In eac
 |---|---|---|
 | The images are from before the upgrade to version 5 was finished. That is so whenever a witness's log was last written by release 0.4. | A node makes no waiver at version 4, so there is none to refute. | `whole.TestAWitnessShowsARollbackToImagesOfVersionFour` |
 | A store has lost all three copies of its marks, but not its rows. | Its rows could be compared with the cluster's, which was not built. | `whole.TestAWitnessThatHasLostEveryMarkKeepsItsRows` |
-| No waiver awaits the store, since it joined after the images or watched a lone voter, and it returns after 128 more restarts. | A node keeps 128 such waivers. Each restart may be the rollback, so no bounded record covers them all. | `identity.TestAStoreThatNoWaiverAwaitsIsHeardAfterAnyNumberOfRestarts` |
 
 **Two tries at the first case.** Both made waivers at version 4 too, and both then stopped the cluster in its test. They were also run on real nodes: two of three storage nodes were upgraded, all lost power, and an export node of release 0.4 came back late.
 
@@ -91,11 +101,13 @@ These are [not shown to be forced](../forced-losses.md#c-a-late-witness). In eac
 2. With waivers that await nobody at version 4, it came back. We did not keep this, since it sends version 5's messages at version 4, against [the rule for formats](../../docs/versions.md#changing-a-format).
    By our reading, nodes of 0.4 would serve on beside the stopped ones. They also do not report what they have made up for, so two disks that went back in turn could stop a sound cluster. Nor does it help if the images start release 0.4 itself, or if the witness's log has no names.
 
-Nothing was built for the other two cases, or for finding strays by a broadcast.
+Refusing to run at version 4 was weighed too. The folders of release 0.4 would then not open, and images that start 0.4 itself would be no safer.
+
+Nothing was built for the second case, or for finding strays by a broadcast. Such a store has no identity left, and comparing its rows would miss any that the cluster has written since.
 
 ### One rule for all three
 
-We looked for one, and built none. This is reasoning from the code, and it does not show that any case is forced.
+We looked for one while the case of 128 restarts was still open, as the third, and built none. This is reasoning from the code, and it does not show that any case is forced.
 
 | Rule | What it would end | Why not |
 |---|---|---|

@@ -1,10 +1,10 @@
 package identity
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/quarrytide/tidemark/internal/base"
-	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
 )
 
@@ -101,20 +101,29 @@ func TestAStoreIsKeptIfAWaiverThatItMissedMayHaveBeenDropped(t *testing.T) {
 func TestAStoreThatNoWaiverAwaitsIsHeardAfterAnyNumberOfRestarts(t *testing.T) {
 	roster := rosterOf(1, exporter)
 	voter, store := selfOf(serving(1, roster)), Remains{Self: selfOf(starting(exporter, roster)), Whole: true}
-	store.MarksByRun = map[base.NodeID][]uint64{1: {5}}
-	restart := func(n uint64) Hearing {
+	refutes := func(seen uint64) bool {
+		store.MarksByRun = map[base.NodeID][]uint64{1: {seen}}
+		return len(Hear(store, answersOf(voter.Report)).Refuted) > 0
+	}
+	for n := range uint64(keptWaivers + mostFoldedGaps + 10) {
 		voter.Waivers = voter.WithWaivers(Waivers{WaiveAlone(voter, [2]uint64{10*n + 1, 10*n + 9})})
-		return Hear(store, answersOf(voter.Report))
+		must.Equal(t, "whether a store that saw the first gap refutes a waiver", refutes(5), true)
+		must.Equal(t, "whether one that saw only what the voter has does", refutes(10), n >= keptWaivers+mostFoldedGaps-1)
 	}
-	for n := range uint64(keptWaivers) {
-		must.Equal(t, "the waivers that it refutes", len(restart(n).Refuted), 1)
+	must.Equal(t, "the waivers, and the gaps of the earliest", []int{len(voter.Waivers), len(voter.Waivers[keptWaivers-1].Gaps)}, []int{keptWaivers, mostFoldedGaps})
+}
+
+func TestAStoreThatJoinedAfterTwoImagesIsHeardAfterAnyNumberOfRestarts(t *testing.T) {
+	roster := rosterOf(1, 2, 3)
+	voter, store := selfOf(serving(1, roster)), Remains{Self: selfOf(starting(exporter, rosterOf(1, 2, 3, exporter))), Whole: true}
+	for n := range uint64(3 * keptWaivers) {
+		gaps, partner := base.Gaps{{10*n + 1, 10*n + 9}}, base.NodeID(2+min(n, 1))
+		voter.Waivers = voter.WithWaivers(Waivers{{Node: 1, Number: 10*n + 9, Gaps: gaps, With: []Fellow{{partner, gaps}}, Standing: Presumed}})
 	}
-	known.Bug(t, "witness-unheard", func() error {
-		if len(restart(keptWaivers).Refuted) == 0 {
-			return known.Broken("the waiver of the rollback has been dropped")
-		}
-		return nil
-	})
+	for seen, refuted := range map[[2]uint64]int{{5, 5}: 1, {5, 10}: 0, {10, 5}: 0} {
+		store.MarksByRun = map[base.NodeID][]uint64{1: {seen[0]}, 2: {seen[1]}}
+		must.Equal(t, fmt.Sprint("the waivers that a store refutes which saw ", seen), len(Hear(store, answersOf(voter.Report)).Refuted), refuted)
+	}
 }
 
 func TestOnlyTheMembersOfAnotherHistoryAreStrangers(t *testing.T) {

@@ -19,7 +19,11 @@ import (
 const WaiversSince base.Version = 5
 
 // keptWaivers bounds those of each standing that await nothing. They keep a peer that has been away from bringing an older form back.
+// Beyond that, a presumed one leaves its gaps to the next of its node, so that a witness can refute it however late it comes.
 const keptWaivers = 128
+
+// mostFoldedGaps bounds those. The earliest are then joined, so a witness from that long ago stops the cluster even if it saw no rollback.
+const mostFoldedGaps = 1024
 
 // Waive returns the waiver by which a process goes on with some gaps, after a round of answers.
 // An export node that saw a skipped Seq counts as unheard even if it has answered, since no election saves what it has.
@@ -175,13 +179,54 @@ func (s Self) WithWaivers(more Waivers) Waivers {
 	}
 	isOpen := func(w Waiver) bool { return w.Standing == Refuted || len(w.Unheard) > 0 } // even a former member's store may yet be heard
 	spent := map[Standing]int{}
-	return slices.DeleteFunc(all, func(w Waiver) bool {
+	type owner struct {
+		node  base.NodeID
+		token string
+	}
+	heirs := map[owner]int{} // the index of the earliest that is kept of each node's presumed ones
+	kept := all[:0]
+	for _, w := range all {
 		if i, given := slices.BinarySearchFunc(more, w, compareWaivers); isOpen(w) || given && isOpen(more[i]) { // whoever gave it has yet to hear
-			return false
+			kept = append(kept, w)
+			continue
 		}
 		spent[w.Standing]++
-		return spent[w.Standing] > keptWaivers
-	})
+		heir, hasHeir := heirs[owner{w.Node, w.Token}]
+		switch surplus := spent[w.Standing] > keptWaivers; {
+		case w.Standing != Presumed && surplus:
+		case w.Standing != Presumed:
+			kept = append(kept, w)
+		case surplus && hasHeir:
+			kept[heir] = kept[heir].absorbing(w)
+		default:
+			heirs[owner{w.Node, w.Token}], kept = len(kept), append(kept, w)
+		}
+	}
+	return kept
+}
+
+// absorbing returns a waiver that is refuted by whoever could refute either of two.
+func (w Waiver) absorbing(earlier Waiver) Waiver {
+	w.Gaps, w.With = foldGaps(earlier.Gaps, w.Gaps), slices.Clone(w.With)
+	for _, f := range earlier.With {
+		if i := slices.IndexFunc(w.With, func(own Fellow) bool { return own.Node == f.Node }); i >= 0 {
+			w.With[i].Gaps = foldGaps(f.Gaps, w.With[i].Gaps)
+		} else {
+			w.With = append(w.With, f)
+		}
+	}
+	return w
+}
+
+// foldGaps returns a new list that holds every Seq of two others.
+func foldGaps(a, b base.Gaps) base.Gaps {
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(a, b [2]uint64) int { return cmp.Or(cmp.Compare(a[1], b[1]), cmp.Compare(a[0], b[0])) })
+	all = slices.Compact(all)
+	for ; len(all) > mostFoldedGaps; all = all[1:] {
+		all[1][0] = min(all[0][0], all[1][0])
+	}
+	return all
 }
 
 // HearWaivers is [Self.WithWaivers] for those of the members that have answered.
