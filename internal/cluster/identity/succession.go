@@ -44,6 +44,10 @@ type LastWord struct {
 	Lapse time.Duration
 	// Lapses has the same for a farewell, by the [Report.Clock] of each witness, since the machine may reboot.
 	Lapses []time.Duration
+	// Addrs are those of a farewell's witnesses.
+	Addrs []string
+	// Replaces says that a farewell took the place of one that had not lapsed.
+	Replaces bool
 }
 
 // Successor returns the number of the run that succeeds the word's. No other line can come between the two, so whoever refuses one refuses both.
@@ -61,31 +65,42 @@ func (w LastWord) Fits(self Self, line uint64) bool {
 func (w LastWord) Upheld(self Self, answers Answers, uptime time.Duration) bool {
 	kin := newRound(self, answers).kin
 	lapsed := !w.Farewell && uptime >= w.Lapse
-	if lapsed || len(w.Witnesses) == 0 || kin.any(func(p heard) bool { return p.Seen > self.Seq || p.Run.Number > w.Run }) {
+	if lapsed || kin.any(func(p heard) bool { return p.Seen > self.Seq || p.Run.Number > w.Run }) {
 		return false
 	}
 	grants := func(p heard) bool {
 		i := slices.Index(w.Witnesses, p.Process)
 		return p.Grants && i < len(w.Lapses) && p.Clock < w.Lapses[i]
 	}
-	refuses := func(process uint64) bool {
+	return w.hasEnough(func(process uint64) bool {
 		return !kin.any(func(p heard) bool { return p.Process == process && (!w.Farewell || grants(p)) })
+	})
+}
+
+// hasEnough reports whether the witnesses that do not refuse a word uphold it.
+func (w LastWord) hasEnough(refuses func(process uint64) bool) bool {
+	if len(w.Witnesses) == 0 {
+		return false
 	}
 	upholders := len(slices.DeleteFunc(slices.Clone(w.Witnesses), refuses))
 	return 2*upholders > len(w.Witnesses) || 2*upholders == len(w.Witnesses) && (!w.Farewell || !refuses(w.Witnesses[0]))
 }
 
-// VouchDelay returns how long a run must have lasted before a vouch takes effect, given whether its folder had a farewell.
+// VouchDelay returns how long a run must have lasted before a vouch takes effect, given the farewell that its folder still has, or nil.
 // There is none if every other storage node knows of the run, since each then refuses the successors of earlier ones.
 //
 // Nothing tells a process whether the last has left a marker on another machine, or in another container.
-func VouchDelay(self Self, run uint64, hadFarewell bool, answers Answers) time.Duration {
+func VouchDelay(self Self, run uint64, farewell *LastWord, answers Answers) time.Duration {
 	r := newRound(self, answers)
 	unaware := func(p heard) bool { return p.Running && p.Run.Number < run }
+	hasEnded := func(process uint64) bool {
+		addr := farewell.Addrs[slices.Index(farewell.Witnesses, process)]
+		return r.kin.any(func(p heard) bool { return p.at == addr && p.Process != process })
+	}
 	switch {
 	case self.Version < SuccessionsSince, len(r.silent()) == 0 && !r.storage.any(unaware):
 		return 0
-	case hadFarewell:
+	case farewell != nil && (farewell.Replaces || farewell.hasEnough(hasEnded)):
 		return FarewellLife + LapseMargin
 	}
 	return MarkerLife + LapseMargin

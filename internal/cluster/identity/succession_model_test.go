@@ -122,7 +122,11 @@ func passTime(w *successionWorld) {
 
 // vouch goes on while a storage node is silent.
 func (m *successionSearch) vouch(w *successionWorld) {
-	delay := VouchDelay(modelSelf(), w.run, w.hadFarewell && m.flaw != vouchForgetsTheFarewell, nil)
+	var farewell *LastWord
+	if w.hadFarewell && m.flaw != vouchForgetsTheFarewell {
+		farewell = &LastWord{Farewell: true, Witnesses: []uint64{2}, Addrs: []string{oldAddr(2)}}
+	}
+	delay := VouchDelay(modelSelf(), w.run, farewell, nil)
 	if w.run != 0 && !w.wentBack && (w.ran >= delay || m.flaw == vouchDoesNotWait) {
 		w.vouched = w.disk.line
 	}
@@ -309,10 +313,25 @@ func TestAVouchWaitsOnlyIfAStorageNodeMayNotKnowOfItsRun(t *testing.T) {
 		return with(serving(node, self.Roster), func(r *Report) { r.Run.Number = run })
 	}
 	waits := func(self Self, reports ...Report) bool {
-		return VouchDelay(self, run, false, answersOf(reports...)) > 0
+		return VouchDelay(self, run, nil, answersOf(reports...)) > 0
 	}
 	must.Equal(t, "if both know", waits(self, knowing(2), knowing(3)), false)
 	must.Equal(t, "if one is silent", waits(self, knowing(2)), true)
 	must.Equal(t, "if one has not admitted it", waits(self, knowing(2), serving(3, self.Roster)), true)
 	must.Equal(t, "if one was given up", waits(with(self, func(s *Self) { s.GivenUp = []base.NodeID{3} }), knowing(2)), false)
+}
+
+func TestAVouchWaitsForAFarewellOnlyIfThatMayStillBeGranted(t *testing.T) {
+	self := with(modelSelf(), func(s *Self) { s.Roster = rosterOf(1, 2, 3) })
+	restarted := answersOf(with(serving(2, self.Roster), func(r *Report) { r.Process += 100 }))
+	waits := func(replaces bool, witnesses ...base.NodeID) bool {
+		farewell := LastWord{Farewell: true, Replaces: replaces}
+		for _, node := range witnesses {
+			farewell.Witnesses, farewell.Addrs = append(farewell.Witnesses, uint64(node)), append(farewell.Addrs, oldAddr(node))
+		}
+		return VouchDelay(self, lineLength, &farewell, restarted) > FarewellLife
+	}
+	must.Equal(t, "if the silent node is the only witness, or the first", []bool{waits(false, 3), waits(false, 3, 2)}, []bool{true, true})
+	must.Equal(t, "if the one that has restarted is", []bool{waits(false, 2), waits(false, 2, 3)}, []bool{false, false})
+	must.Equal(t, "if an earlier farewell may still stand", waits(true, 2), true)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/control"
 	"github.com/quarrytide/tidemark/internal/cluster/governor"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
 	"github.com/quarrytide/tidemark/internal/cluster/route"
 	"github.com/quarrytide/tidemark/internal/export"
@@ -92,7 +93,7 @@ func (n *node) assembleMembership() {
 	})
 	n.inquiry = witness.New(n.life, witness.Config{
 		Folder: n.folder, Book: n.book, Directory: n.directory, Peers: n.peers, Logger: n.Logger, Log: n.log.Load, Run: func() uint64 { return n.run },
-		TrustDisks: n.TrustDisks,
+		Farewell: func() *identity.LastWord { return n.lastWords.Farewell() }, TrustDisks: n.TrustDisks,
 	})
 	n.operator = operator.New(n.life, operator.Config{
 		Started: n.started, TrustDisks: n.TrustDisks, Folder: n.folder, Transport: n.transport, Directory: n.directory, Catalog: n.catalog,

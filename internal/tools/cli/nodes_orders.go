@@ -23,7 +23,7 @@ func newNodesVouchCommand(flags *clientFlags) *cobra.Command {
 		Short: "Say that no running node's disk was put back from an image",
 		Long: `A node cannot tell a restart from the return of an old image of its disk, so its replicas count only once
 their peers have confirmed them. If a peer stays down, as after a power cut, some ranges wait. Vouch ends that wait.
-It takes effect once the nodes have run for 10 seconds, or for 30 after an orderly stop.
+It takes effect once the nodes have run for 10 seconds, or for up to 30 after an orderly stop.
 
 It covers only the nodes that are running now. If one of them did start from an image, acknowledged writes can be lost.
 After a rollback that you made on purpose, it says that you accept that loss.`,

@@ -92,6 +92,14 @@ func (k *Keeper) Find() *Word {
 	return word
 }
 
+// Farewell returns an earlier process's farewell until that has lapsed, and otherwise nil.
+func (k *Keeper) Farewell() *identity.LastWord {
+	if word := decodeWord(k.cfg.Folder.Farewell()); word != nil {
+		return &word.LastWord
+	}
+	return nil
+}
+
 // Begin starts the marker of a run, before that has told any peer anything. inherited is the word that the run succeeds, or nil.
 func (k *Keeper) Begin(run uint64, inherited *Word) {
 	k.mu.Lock()
@@ -226,7 +234,7 @@ func (k *Keeper) LeaveFarewell(host *replica.Host, w Witnesses) {
 	k.Erase()
 	word := k.word
 	word.Trust = host.Seal()
-	word.Seq, word.Farewell = k.cfg.Log().Seq(), true
+	word.Seq, word.Farewell, word.Replaces = k.cfg.Log().Seq(), true, k.Farewell() != nil
 	word.Witnesses, word.Addrs, word.Lapses = w.processes, w.addrs, w.lapses
 	if err := k.cfg.Folder.SaveFarewell(word.encode()); err != nil {
 		k.cfg.Logger.Warn("could not leave a farewell, so this node's replicas must be confirmed anew", "error", err)

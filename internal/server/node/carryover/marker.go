@@ -19,8 +19,6 @@ const wordFormat = 2
 type Word struct {
 	identity.LastWord
 	Trust replica.DiskTrust
-	// Addrs are those of a farewell's witnesses.
-	Addrs []string
 }
 
 func (w Word) encode() []byte {
@@ -33,6 +31,9 @@ func (w Word) encode() []byte {
 func decodeWord(encoded []byte) *Word {
 	var w Word
 	if len(encoded) == 0 || encoded[0] != wordFormat || gob.NewDecoder(bytes.NewReader(encoded[1:])).Decode(&w) != nil {
+		return nil
+	}
+	if w.Farewell && len(w.Addrs) != len(w.Witnesses) {
 		return nil
 	}
 	return &w

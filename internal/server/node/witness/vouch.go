@@ -89,7 +89,7 @@ func (q *Inquiry) tryVouch(host *replica.Host) bool {
 		case !listened && !self.Serving:
 			return false
 		case q.cfg.Folder.Version() < identity.WaiversSince:
-		case time.Since(q.began) < identity.VouchDelay(self, q.cfg.Run(), q.cfg.Folder.Farewell() != nil, answers):
+		case time.Since(q.began) < identity.VouchDelay(self, q.cfg.Run(), q.cfg.Farewell(), answers):
 			q.delayed.Do(func() {
 				q.cfg.Logger.Info("the vouch waits until no earlier process of this node can have a successor")
 			})

@@ -40,6 +40,8 @@ type Config struct {
 	Log func() *raftlog.Log
 	// Run returns the number of this process's run.
 	Run func() uint64
+	// Farewell returns that of an earlier process, or nil once that has lapsed.
+	Farewell func() *identity.LastWord
 	// TrustDisks stands for a vouch at every start, unless a member shows it to be wrong.
 	TrustDisks bool
 }
