@@ -26,7 +26,9 @@ In the first history A crashes, C dies, and A starts again beside B. The second 
 ## The fix
 
 A marker lapses 10 s after its last renewal, by the machine's uptime. A farewell lapses 30 s after the stop, by each witness's own clock, since the machine may reboot. No wall clock is involved.
-While some storage node may not know of a run, a vouch for it takes effect only once it has lasted for a marker's life, or for a farewell's if the folder has one that could still be granted. So a farewell now stays on the disk until it has lapsed.
+While some storage node may not know of a run, a vouch for it takes effect only once it has lasted for a marker's life, or for a farewell's if the folder has one that could still be granted. So a farewell now stays on the disk until it has been granted or has lapsed.
+
+**A wrong guess.** At first every farewell stayed for its whole life. A power cut just after an ordinary restart then held a vouch up for 30 s, which `whole`'s episode of a power cut showed.
 
 Earlier releases do not wait, so no word counts below cluster version 7. The run in between may have been theirs.
 
@@ -39,6 +41,6 @@ Earlier releases do not wait, so no word counts below cluster version 7. The run
 - A vouch, or `--trust-disks`, beside a silent node takes effect up to 10.5 s after the start, or up to 30.5 s after an orderly stop. The two lives trade this against the first cost. systemd's unit restarts a node after 3 s.
 
 **The tests.** `doublefaults.TestAWordDoesNotOutlastARunThatWasVouchedFor` has both words, and each served an old row if the vouch did not wait.
-`identity.TestNoSuccessorPassesOverARunThatWasVouchedFor` searches 85,799 states with runs elsewhere, vouches and time. It finds a fault if either word never lapses, if a vouch does not wait, or if it waits only for a marker.
+`identity.TestNoSuccessorPassesOverARunThatWasVouchedFor` searches 95,173 states with runs elsewhere, vouches and time. It finds a fault if either word never lapses, if a vouch does not wait, or if it waits only for a marker.
 `identity.TestNoWordFitsWhileAnEarlierReleaseCanRunTheFolder` has the version.
 `whole.TestAClusterThatIsStoppedNodeByNodeKeepsItsVoters` now counts its 20 s from the farewell's lapse, and not from the vouch.

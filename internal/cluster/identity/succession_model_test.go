@@ -22,8 +22,14 @@ const mostPeers = 3
 type word struct {
 	line, run, seq  uint64
 	witnesses, gone uint8
-	age             time.Duration
+	age             steps
+	replaces        bool
 }
+
+// steps counts the least time in which a marker lapses.
+type steps uint8
+
+func (s steps) time() time.Duration { return time.Duration(s) * (MarkerLife + LapseMargin) }
 
 type nodeDisk struct {
 	line, seq uint64
@@ -41,8 +47,8 @@ type successionWorld struct {
 	known          [mostPeers]uint64
 	granted        [mostPeers]grant
 
-	elsewhere   bool          // the process runs where it cannot touch the marker
-	ran         time.Duration // for how long it has
+	elsewhere   bool  // the process runs where it cannot touch the marker
+	ran         steps // for how long it has
 	hadFarewell bool
 	wentBack    bool   // so no operator vouches
 	vouched     uint64 // the last line that was vouched for
@@ -107,16 +113,15 @@ func (m *successionSearch) next(w successionWorld) (all []successionWorld) {
 	return all
 }
 
-// passTime takes the least step in which a marker lapses. A running process renews its own.
+// passTime takes one step. A running process renews its marker.
 func passTime(w *successionWorld) {
-	const step = MarkerLife + LapseMargin
 	for _, left := range []*word{&w.marker, &w.disk.farewell, &w.image.farewell} {
-		if left.run != 0 && (left.run != w.run || left != &w.marker) && left.age < FarewellLife {
-			left.age += step
+		if left.run != 0 && (left.run != w.run || left != &w.marker) && left.age.time() < FarewellLife {
+			left.age++
 		}
 	}
-	if w.run != 0 && w.ran < FarewellLife {
-		w.ran += step
+	if w.run != 0 && w.ran.time() < FarewellLife {
+		w.ran++
 	}
 }
 
@@ -127,7 +132,7 @@ func (m *successionSearch) vouch(w *successionWorld) {
 		farewell = &LastWord{Farewell: true, Witnesses: []uint64{2}, Addrs: []string{oldAddr(2)}}
 	}
 	delay := VouchDelay(modelSelf(), w.run, farewell, nil)
-	if w.run != 0 && !w.wentBack && (w.ran >= delay || m.flaw == vouchDoesNotWait) {
+	if w.run != 0 && !w.wentBack && (w.ran.time() >= delay || m.flaw == vouchDoesNotWait) {
 		w.vouched = w.disk.line
 	}
 }
@@ -156,7 +161,7 @@ func (m *successionSearch) write(w *successionWorld) {
 }
 
 func (m *successionSearch) stop(w *successionWorld, witnesses uint8) {
-	w.disk.farewell = word{line: w.disk.line, run: w.run, seq: w.disk.seq, witnesses: witnesses}
+	w.disk.farewell = word{line: w.disk.line, run: w.run, seq: w.disk.seq, witnesses: witnesses, replaces: w.hadFarewell}
 	w.run = 0
 	if m.flaw != markerStaysBesideFarewell && !w.elsewhere {
 		w.marker = word{}
@@ -181,7 +186,7 @@ func (m *successionSearch) start(w *successionWorld, answering uint8) {
 	fits, answers, floor := left.run != 0 && last.Fits(self, w.disk.line), Answers{}, w.disk.seq
 	for i := range m.peers {
 		p := serving(base.NodeID(i+2), self.Roster)
-		p.Clock = left.age
+		p.Clock = left.age.time()
 		if left.witnesses&(1<<i) != 0 {
 			last.Witnesses = append(last.Witnesses, p.Process)
 		}
@@ -200,12 +205,18 @@ func (m *successionSearch) start(w *successionWorld, answering uint8) {
 	if m.flaw == halfGrantAFarewell && answering&1 == 0 {
 		slices.Reverse(last.Witnesses)
 	}
-	if fits && last.Upheld(self, answers, left.age) {
+	if fits && last.Upheld(self, answers, left.age.time()) {
 		m.succeed(w, last)
+		if isFarewell && !left.replaces {
+			w.disk.farewell = word{}
+		}
 	} else {
 		m.beginLine(w, floor)
 	}
 	w.ran, w.hadFarewell = 0, m.vouches && w.disk.farewell.run != 0
+	if !m.vouches { // an image can bring it back in any case
+		w.disk.farewell = word{}
+	}
 	if !w.elsewhere {
 		w.marker = word{line: w.disk.line, run: w.run, seq: w.disk.seq, witnesses: 1<<m.peers - 1}
 	}

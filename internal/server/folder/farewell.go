@@ -11,5 +11,5 @@ func (f *Folder) Farewell() []byte {
 	return word
 }
 
-// DropFarewell only tidies up. A word that stays has lapsed.
+// DropFarewell only tidies up. A word that stays has been granted already, or has lapsed.
 func (f *Folder) DropFarewell() { _ = f.fs.Remove(f.Data(farewellName)) }

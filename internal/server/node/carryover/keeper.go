@@ -105,6 +105,9 @@ func (k *Keeper) Begin(run uint64, inherited *Word) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.cfg.Peers.Claim(0)
+	if inherited != nil && inherited.Farewell && !inherited.Replaces {
+		k.cfg.Folder.DropFarewell() // it has been granted, so no vouch need wait for it
+	}
 	k.open()
 	log := k.cfg.Log()
 	k.word = Word{LastWord: identity.LastWord{Token: k.cfg.Folder.Identity().Token, Line: log.Gaps().End(), Run: run}}
