@@ -17,8 +17,10 @@ import (
 const SuccessionsSince base.Version = 7
 
 const (
-	// A successor's run must begin within MarkerLife of a crash, or within FarewellLife of an orderly stop.
-	MarkerLife, FarewellLife = 10 * time.Second, 30 * time.Second
+	// MarkerLife is how soon after a crash a successor's run must begin.
+	MarkerLife = 10 * time.Second
+	// FarewellLife is the same after an orderly stop.
+	FarewellLife = 30 * time.Second
 	// LapseMargin allows for clocks that differ in their rates.
 	LapseMargin = 500 * time.Millisecond
 )

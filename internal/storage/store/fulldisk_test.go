@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -53,7 +55,7 @@ func TestDeletingATableFreesADiskThatHasNoRoomToCompact(t *testing.T) {
 	for round := range 2 * stopSublevels { // as when each replica is removed with a flush of its own
 		flushRound(s, round)
 	}
-	eventually(t, "level 0 to count as deep", s.pacer.deep.Load)
+	must.Equal(t, "level 0 is deep", s.Metrics().Levels[0].Sublevels >= stopSublevels, true)
 	before, b := disk.Used(), s.NewBuffer()
 	b.DeleteRange("ra", "rb")
 	b.Commit()
@@ -63,6 +65,24 @@ func TestDeletingATableFreesADiskThatHasNoRoomToCompact(t *testing.T) {
 	disk.refuses.Store(false)
 	eventually(t, "compactions to resume", func() bool { return s.Metrics().Levels[0].Sublevels <= dueSublevels })
 	must.Equal(t, "records", countRecords(s), rounds*333+2)
+}
+
+// Pebble's measure leaves out the files of a compaction that is about to fail, so no story can keep a store in this state.
+func TestNoCommitWaitsForCompactionsThatHaveNoRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p pacer
+		var passed atomic.Bool
+		p.set(pressure{fill: stopFill})
+		go func() {
+			p.awaitCompactions(slog.New(slog.DiscardHandler))
+			passed.Store(true)
+		}()
+		time.Sleep(time.Second)
+		must.Equal(t, "whether it has passed while compactions have room", passed.Load(), false)
+		p.shortage.failed.Store(new(time.Now()))
+		time.Sleep(time.Second)
+		must.Equal(t, "whether it has once one has failed", passed.Load(), true)
+	})
 }
 
 func TestTheStoreTellsWhenOnlyItsCompactionsMeetAQuota(t *testing.T) {
