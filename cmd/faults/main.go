@@ -38,6 +38,7 @@ func main() {
 	flag.IntVar(&o.Rate, "rate", 500, "plain transactions a second at most, and as many point reads; the Go client adds a quarter to each")
 	flag.IntVar(&o.Crowd, "crowd", 1, "multiplies the plain writers and their rate, to overload the cluster")
 	flag.BoolVar(&o.Wide, "wide", false, "use rows of 2 KB, and some of 128 KB")
+	flag.BoolVar(&o.Regular, "regular", false, "in place of the random clients: statuses that cancel in a checksum, and 240 MB of rising keys under staggered instants")
 	flag.Func("node-flags", "further `flags` for every node, separated by spaces", func(list string) error {
 		o.local.NodeFlags = strings.Fields(list)
 		return nil

@@ -58,6 +58,20 @@ func TestPromisesHoldWithLargePieces(t *testing.T) {
 		faults.Local{Binary: binary(t), ExportNodes: 2, Kinds: []string{"kill", "export-kill"}, NodeFlags: []string{"--split-bytes", "4MiB"}})
 }
 
+func TestPromisesHoldWithRegularData(t *testing.T) {
+	needLongTests(t)
+	if runtime.GOOS != "linux" {
+		t.Skip("the suite needs Linux")
+	}
+	verdict, err := faults.Inject(t.Context(), faults.Config{Dir: t.ArtifactDir(), Seed: 1, Rate: 500, Regular: true, Log: t.Output()},
+		faults.Local{Binary: binary(t), Nodes: 4, ExportNodes: 1, Kinds: []string{"export-kill"}})
+	noError(t, err)
+	faults.Report(t.Output(), verdict)
+	if len(verdict.Broken) > 0 || verdict.RegularCopies == 0 {
+		t.Error("to try again: go run ./cmd/faults --regular --seed 1 --nodes 4 --export-nodes 1 --wait-limit 0 --duration 0 --faults export-kill")
+	}
+}
+
 func TestPromisesHoldWithWideRowsOnFullCores(t *testing.T) {
 	const variable = "TIDEMARK_STARVED_TEST"
 	if os.Getenv(variable) == "" || runtime.GOOS != "linux" {

@@ -86,6 +86,9 @@ func Inject(ctx context.Context, cfg Config, local Local) (_ history.Verdict, er
 	if slices.ContainsFunc(deck, func(k kind) bool { return k.name == longReboot }) {
 		flags = append(flags, "--memory-limit", shortLogMemory)
 	}
+	if cfg.Regular {
+		flags = append(flags, regularFlags...)
+	}
 	n.cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: local.Binary, Dir: dir, Nodes: local.Nodes, ExportNodes: local.ExportNodes, Zones: local.Zones, Port: local.Port, Advertise: localcluster.RelayHost,
 		OnNew: func(node *localcluster.Node) (err error) {

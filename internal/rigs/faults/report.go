@@ -26,6 +26,9 @@ func Report(out io.Writer, v history.Verdict) {
 	fmt.Fprintf(out, "a source      %d instants\n", v.SourceInstants)
 	fmt.Fprintf(out, "Go clients    %d writes to streams, %d requests for a base\n", v.StreamWrites, v.BaseRequests)
 	fmt.Fprintf(out, "pull command  %d copies, %d of them resumed after a kill\n", v.CommandCopies, v.CommandResumes)
+	if v.RegularCopies > 0 {
+		fmt.Fprintf(out, "regular data  %d copies\n", v.RegularCopies)
+	}
 	if v.Unjudged > 0 {
 		fmt.Fprintf(out, "not judged    %d answers that differ from the replay, but may show a transaction that was never settled\n", v.Unjudged)
 	}

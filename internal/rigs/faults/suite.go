@@ -33,6 +33,7 @@ type Config struct {
 	Rate     int           // plain transactions a second at most, and as many point reads; the Go client adds a quarter to each
 	Crowd    int           // multiplies the number of writers, to overload the cluster; 0 means 1
 	Wide     bool          // accounts have 2 KB, and the rows of the table that keeps being replaced 128 KB
+	Regular  bool          // one client with regular data takes the place of the random ones
 	Command  string        // the tidemark executable, if one partner is to use its pull command
 	Log      io.Writer     // takes a line for each fault
 }

@@ -49,6 +49,7 @@ type workload struct {
 	crowd   int
 	stride  int64 // only every stride'th slot has rows; it divides registerGap
 	wide    bool
+	regular bool
 	early   bool // the cluster began at a version that has no updates
 	dir     string
 	command string // the tidemark executable, or empty
@@ -72,7 +73,7 @@ type workload struct {
 }
 
 func newWorkload(c *caller, cfg Config) *workload {
-	w := &workload{caller: c, seed: cfg.Seed, rate: cfg.Rate, stride: 1, crowd: max(cfg.Crowd, 1), wide: cfg.Wide, dir: cfg.Dir, command: cfg.Command, acknowledged: make(chan history.Txn)}
+	w := &workload{caller: c, seed: cfg.Seed, rate: cfg.Rate, stride: 1, crowd: max(cfg.Crowd, 1), wide: cfg.Wide, regular: cfg.Regular, dir: cfg.Dir, command: cfg.Command, acknowledged: make(chan history.Txn)}
 	run := rand.Uint32() // a cluster may hold the tables of earlier runs
 	for i := range w.tables {
 		w.tables[i] = fmt.Sprintf("faults_%08x_%d", run, i)
@@ -128,8 +129,16 @@ func (w *workload) run(ctx context.Context, during func()) error {
 	}
 	clients = append(clients, w.appender, w.ledgerPartner)
 	clients = append(slices.Concat(clients, w.admins(), w.keepViewing(), changing), w.historyPartner, w.purger, w.followSource)
+	filling, filled := context.WithCancel(ctx)
+	defer filled()
+	if w.regular {
+		clients = []func(context.Context, *rand.Rand){func(ctx context.Context, rng *rand.Rand) { w.keepRegular(ctx, rng, filled) }}
+	}
 	running := w.start(busy, clients)
 	during()
+	if w.regular {
+		<-filling.Done()
+	}
 	stop()
 	deadline.Reset(patience)
 	running.Wait()

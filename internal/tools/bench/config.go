@@ -149,6 +149,10 @@ func (c Config) Validate() error {
 	if load.LargeEvery > 0 {
 		between("the rows in a large transaction", float64(load.LargeRows), 1, opsLimit)
 	}
+	if l.Shape == ledger.Tasks {
+		require(c.Reload, "a table of tasks does not show its rows' revisions, so it must be reloaded")
+		require(load.TxnRows < maxOps, "an append to tasks rewrites one more row, so a transaction must have fewer than %d", maxOps)
+	}
 	require(load.Skew >= 0 && load.Skew < 1, "the skew must be at least 0 and below 1, not %v", load.Skew)
 	require(min(mix.Transfer, mix.Update, mix.Insert, mix.Delete, mix.Append) >= 0 && mix.total() > 0,
 		"the mix needs a positive weight, and no negative one")

@@ -23,6 +23,7 @@ type workload struct {
 
 	flipped        map[rowName]bool // transient rows that this stream has inserted or deleted an odd number of times
 	nextID, idStep int64            // for appends; workers interleave
+	steps          int64            // changes of status so far
 }
 
 type rowName struct {
@@ -81,7 +82,7 @@ func (w *workload) request(s stream, due time.Duration) request {
 	case hotStream:
 		req.writes = w.hotTransfer()
 	case largeStream:
-		req.writes = w.largeTransfer()
+		req.writes = w.largeTransaction()
 	default:
 		req.writes = w.transaction()
 	}
@@ -120,8 +121,43 @@ func (w *workload) transaction() []write {
 		}
 		return writes
 	default:
-		return w.put(distinct(n, w.appended))
+		return w.put(w.withRecent(distinct(n, w.appended)))
 	}
+}
+
+// recentIDs is how far back an append to a table of tasks rewrites a row.
+const recentIDs = 1000
+
+// withRecent adds a recent row to those that are appended to a table of tasks, so that each of a store's flushes overlaps the one before.
+func (w *workload) withRecent(appended []write) []write {
+	if w.ledger.Shape != ledger.Tasks {
+		return appended
+	}
+	first := appended[0].ID
+	return append(appended, write{ID: first - 1 - w.rng.Int64N(min(first, recentIDs))})
+}
+
+const (
+	// One stretch of tasks in so many changes. With a quarter of the rows, a standing copy would be built again at once.
+	stretchGap = 8
+	// A stretch is set so many times, and then rests with another status than it began with. The repeats make an export node begin a new log.
+	stretchSteps = 8
+)
+
+// largeTransaction returns a large transfer, or for tasks one that gives a stretch of consecutive ids one status.
+func (w *workload) largeTransaction() []write {
+	if w.ledger.Shape != ledger.Tasks {
+		return w.largeTransfer()
+	}
+	writes := make([]write, w.load.LargeRows)
+	length := int64(len(writes))
+	stretches := w.ledger.Rows / length
+	stretch := min(w.steps/stretchSteps%max(stretches/stretchGap, 1)*stretchGap+1, stretches-1) // the first has ids of several lengths, which do not cancel
+	for i := range writes {
+		writes[i] = write{ID: stretch*length + int64(i), Change: put, Value: w.steps % stretchSteps}
+	}
+	w.steps++
+	return writes
 }
 
 // hotTransfer returns a transfer between the most popular account and any other.

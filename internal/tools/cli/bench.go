@@ -24,6 +24,10 @@ import (
 const settlementFlags = "--tables=2 --rows=20000000 --width=400 --writes=30000 --joint-writes=0.5 --partners=200 --slices=188 " +
 	"--one-instant=true --wan=true --drops=0 --drop-every=20s"
 
+// regularFlags are the regular night's. The partners with slices start last, since an export node keeps no standing copy up while it has one of theirs.
+const regularFlags = "--shape=tasks --reload=true --rows=480000 --ranges=12 --mix=append=1 --txn-rows=100 --large-every=100ms --large-rows=1000 " +
+	"--partners=48 --slices=12 --start=staggered --spread=1m --hold=40s"
+
 // benchCommand holds the flags of the bench command.
 type benchCommand struct {
 	night      bench.Config
@@ -32,6 +36,7 @@ type benchCommand struct {
 	jsonFile   string
 	series     bool
 	settlement bool
+	regular    bool
 
 	worker      string
 	coordinator string
@@ -69,6 +74,7 @@ copy up as they read it, which counts in theirs. With --compare they confirm no 
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.BoolVar(&b.settlement, "settlement", false, "take the defaults of the settlement night: "+settlementFlags)
+	flags.BoolVar(&b.regular, "regular", false, "take the defaults of the regular night: "+regularFlags)
 	flags.AddFlagSet(b.nightFlags)
 	flags.StringVar(&b.jsonFile, "json-file", "", "also write the report as JSON to this `file`")
 	flags.BoolVar(&b.series, "series", false, "also print each window's read p99, write p99 and MB/s on the wire")
@@ -94,7 +100,7 @@ func nightFlags(c *bench.Config) *pflag.FlagSet {
 	f.Int64Var(&c.Ledger.Rows, "rows", c.Ledger.Rows, "rows in all tables together")
 	f.IntVar(&c.Ledger.Width, "width", c.Ledger.Width, "mean `bytes` in a row of the ledger, as NDJSON")
 	f.StringVar((*string)(&c.Ledger.Key), "key-shape", string(c.Ledger.Key), "int, string, uuid or composite")
-	f.StringVar((*string)(&c.Ledger.Shape), "shape", string(c.Ledger.Shape), "the table's columns: ledger, tickets or events to tune on; orders, features or articles only to report on")
+	f.StringVar((*string)(&c.Ledger.Shape), "shape", string(c.Ledger.Shape), "the table's columns: ledger, tickets or events to tune on; orders, features or articles only to report on; tasks for --regular")
 	f.IntVar(&c.Ranges, "ranges", c.Ranges, "ranges to split a new table into (default: by its size and the cluster's)")
 	f.IntVar(&c.Replicas, "replicas", c.Replicas, "split new tables so that each storage node has about `N` replicas, in place of --ranges")
 	f.IntVar(&c.Tables, "tables", c.Tables, "divide the rows and the live load among `N` tables")
@@ -153,15 +159,32 @@ func nightFlags(c *bench.Config) *pflag.FlagSet {
 	return f
 }
 
-// validate returns this worker's number.
-func (b *benchCommand) validate(ctx context.Context) (worker int, err error) {
-	for flag := range strings.FieldsSeq(settlementFlags) {
+// takeDefaults sets the flags of the night that was asked for, except those that were given.
+func (b *benchCommand) takeDefaults() error {
+	var defaults string
+	switch {
+	case b.settlement && b.regular:
+		return errors.New("give only one of --settlement and --regular")
+	case b.settlement:
+		defaults = settlementFlags
+	case b.regular:
+		defaults = regularFlags
+	}
+	for flag := range strings.FieldsSeq(defaults) {
 		name, value, _ := strings.Cut(flag[len("--"):], "=")
-		if b.settlement && !b.nightFlags.Changed(name) && (name != "width" || b.night.Ledger.Shape == ledger.Accounts) {
+		if !b.nightFlags.Changed(name) && (name != "width" || b.night.Ledger.Shape == ledger.Accounts) {
 			if err := b.nightFlags.Set(name, value); err != nil {
-				return 0, err
+				return err
 			}
 		}
+	}
+	return nil
+}
+
+// validate returns this worker's number.
+func (b *benchCommand) validate(ctx context.Context) (worker int, err error) {
+	if err := b.takeDefaults(); err != nil {
+		return 0, err
 	}
 	b.night.Workers = 2 // this process and its partners
 	if b.worker != "" {

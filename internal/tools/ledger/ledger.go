@@ -60,6 +60,8 @@ func New(spec Spec) (*Ledger, error) {
 		return nil, fmt.Errorf("a row is %d to %d bytes wide, not %d", MinWidth, MaxWidth, spec.Width)
 	case spec.Key != IntKey && spec.Key != StringKey && spec.Key != UUIDKey && spec.Key != CompositeKey:
 		return nil, fmt.Errorf("unknown key shape %q: use int, string, uuid or composite", spec.Key)
+	case spec.Shape == Tasks && spec.Key != IntKey:
+		return nil, fmt.Errorf("tasks have int keys, not %s", spec.Key)
 	case spec.SkewedTenants < 0 || spec.SkewedTenants > MaxTenants:
 		return nil, fmt.Errorf("a ledger has at most %d tenants, not %d", MaxTenants, spec.SkewedTenants)
 	}
@@ -67,7 +69,7 @@ func New(spec Spec) (*Ledger, error) {
 	memoLen := new(int)
 	l := &Ledger{Spec: spec, columns: spec.Shape.columns(memoLen)}
 	if l.columns == nil {
-		return nil, fmt.Errorf("unknown shape %q: use ledger, tickets, events, orders, features or articles", spec.Shape)
+		return nil, fmt.Errorf("unknown shape %q: use ledger, tickets, events, orders, features, articles or tasks", spec.Shape)
 	}
 	if spec.SkewedTenants > 0 {
 		l.tenantBounds = skewedBounds(spec.SkewedTenants)
@@ -126,6 +128,9 @@ type Row struct {
 
 // Row returns a row with the opening balance of its revision.
 func (l *Ledger) Row(id int64, revision uint32) Row {
+	if l.Shape == Tasks {
+		return Row{ID: id, Revision: revision, Balance: taskBalance}
+	}
 	r := l.random(id, revision)
 	return Row{ID: id, Revision: revision, Balance: int64(r.below(100_000_000))}
 }
@@ -134,33 +139,40 @@ func (l *Ledger) Row(id int64, revision uint32) Row {
 // The last two are transient, for inserts and deletes in mid-table: one starts present, one absent.
 const (
 	groupIDs        = 32
-	groupRows       = 31
 	groupAccounts   = 30
 	groupTransients = groupIDs - groupAccounts
 )
 
+// groupRows returns how many of a group's rows exist at the start. Tasks have no gaps.
+func (l *Ledger) groupRows() int64 {
+	if l.Shape == Tasks {
+		return groupIDs
+	}
+	return groupIDs - 1
+}
+
 // ID returns the id of the nth row at the start.
-func (l *Ledger) ID(n int64) int64 { return n/groupRows*groupIDs + n%groupRows }
+func (l *Ledger) ID(n int64) int64 { return n/l.groupRows()*groupIDs + n%l.groupRows() }
 
 // End returns an id above those of all rows at the start.
 func (l *Ledger) End() int64 { return l.ID(l.Rows) }
 
 // Initial reports whether a row exists at the start.
-func (l *Ledger) Initial(id int64) bool { return id < l.End() && id%groupIDs < groupRows }
+func (l *Ledger) Initial(id int64) bool { return id < l.End() && id%groupIDs < l.groupRows() }
 
 // IsAccount reports whether a row is one of those that are never deleted.
 func (l *Ledger) IsAccount(id int64) bool { return id < l.End() && id%groupIDs < groupAccounts }
 
 // Accounts returns the number of accounts.
 func (l *Ledger) Accounts() int64 {
-	return l.Rows/groupRows*groupAccounts + l.Rows%groupRows
+	return l.Rows/l.groupRows()*groupAccounts + min(l.Rows%l.groupRows(), groupAccounts)
 }
 
 // Account returns the id of the nth account.
 func (l *Ledger) Account(n int64) int64 { return n/groupAccounts*groupIDs + n%groupAccounts }
 
 // Transients returns the number of ids, spread among the accounts, whose rows may come and go.
-func (l *Ledger) Transients() int64 { return l.Rows / groupRows * groupTransients }
+func (l *Ledger) Transients() int64 { return l.Rows / l.groupRows() * groupTransients }
 
 // Transient returns the nth of those ids.
 func (l *Ledger) Transient(n int64) int64 {

@@ -50,13 +50,20 @@ func (l *Ledger) AppendLine(dst []byte, f base.Format, row Row) []byte {
 	}
 	r.next() // the opening balance
 	dst = l.appendID(dst, p, row.ID)
-	dst = strconv.AppendUint(append(dst, p.revision...), uint64(row.Revision), 10)
+	shown := row.Revision
+	if l.Shape == Tasks {
+		shown = 0
+	}
+	dst = strconv.AppendUint(append(dst, p.revision...), uint64(shown), 10)
 	dst = strconv.AppendInt(append(dst, p.balance...), row.Balance, 10)
 	dst = append(appendTenant(append(dst, p.tenant...), l.Tenant(row.ID)), p.quote...)
 	for i := range l.columns {
 		c, before := &l.columns[i], len(dst)
+		if c.byRevision != nil {
+			c = new(text(c.Name, literal(c.byRevision[row.Revision%uint32(len(c.byRevision))])))
+		}
 		dst = c.append(dst, f, &r)
-		if c.hidden { // it is made up all the same, since later columns draw after it
+		if l.columns[i].hidden { // it is made up all the same, since later columns draw after it
 			dst = dst[:before]
 		}
 	}

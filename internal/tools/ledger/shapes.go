@@ -29,6 +29,7 @@ type column struct {
 	value         value
 	filledPercent uint64 // of a nullable column's cells
 	hidden        bool
+	byRevision    []string // if set, a row's revisions take these words in turn, in place of a value
 }
 
 func typed(name string, t schema.Type, v value) column {
@@ -66,6 +67,8 @@ func (s Shape) columns(memoLen *int) []column {
 		return featureColumns()
 	case Articles:
 		return articleColumns()
+	case Tasks:
+		return taskColumns()
 	}
 	return nil
 }

@@ -12,6 +12,9 @@ import (
 type random uint64
 
 func (l *Ledger) random(id int64, revision uint32) random {
+	if l.Shape == Tasks {
+		id, revision = id/RunIDs, 0
+	}
 	r := random(l.Seed)
 	r = random(r.next() ^ uint64(id))
 	return random(r.next() ^ uint64(revision))

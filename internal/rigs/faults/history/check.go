@@ -44,6 +44,7 @@ type Verdict struct {
 	Changes                       int // by admins
 	ColumnChanges                 int
 	SourceInstants                int
+	RegularCopies                 int
 	Exports, Fetches, Refusals    int // Refusals are 410s
 	FetchedBytes                  int64
 	CommandCopies, CommandResumes int // files from the pull command; those of them that it resumed
@@ -144,6 +145,8 @@ func (c *checker) file(e Event) {
 		c.expired = append(c.expired, *e.CommandExpiry)
 	case e.SourceAt != 0:
 		c.SourceInstants++
+	case e.RegularCopy:
+		c.RegularCopies++
 	case e.Cleanup != nil:
 		c.CleanupTime = e.Cleanup.Length()
 	case e.Traffic != nil:

@@ -187,6 +187,7 @@ type Event struct {
 
 	CommandExpiry *Call  `json:",omitempty"` // the pull command said that its export had ended; Message has all that it wrote
 	SourceAt      uint64 `json:",omitempty"` // exports of a source at this position have been checked
+	RegularCopy   bool   `json:",omitempty"` // a copy of a regular table was equal to its model
 }
 
 // Recorder writes events to a file, as JSON lines. Its methods may be called concurrently.
