@@ -38,4 +38,19 @@ A second model-run tester found two more, on the build before that fix. Each tak
 | With a clock a day behind, a schedule took yesterday's snapshot again, with today's rows. | 2 of 2 | A schedule starts over only if the latest time that a right clock may show is over three hours before its last. |
 
 We had taken one reading of the clocks to be safe for every question. The earliest is safe for "has this time come?", and only the latest for "has it not?". Reading for that mistake found a third place:
-a schedule's name meant the previous night for as long as the slow clock had not reached the next. It now gets 503. `control.TestAClockThatGoesBackNeitherRepeatsANightNorPassesOffAnEarlierOne` has both.
+a schedule's name meant the previous night for as long as the slow clock had not reached the next. It now waits for that night, and then gets 503. `control.TestAClockThatGoesBackNeitherRepeatsANightNorPassesOffAnEarlierOne` has both.
+
+A third tester found that this first waited only from a second after the time, in 2 runs of 2, and so missed the moment at which a partner's cron line asks. The name now waits whenever it would by the latest clock.
+
+## What is left
+
+That tester also showed the cost above, in 2 runs of 2. With one voter of three stopped and another's clock 15 s ahead, `restore --at T` said "as of" 0.3 s before T, and lacked a write from 10 s before T. The backup has that write, in a later instant.
+Release 0.6 was right there, and wrong when the clock was behind. One date cannot bound an instant from both sides.
+
+| Option | Against |
+|---|---|
+| Take no instant while the clocks differ | The backup would have an honest gap, but would save nothing, and no partner could export. |
+| Let the stopped voter's last reading decide | It is lost if that node led the group. |
+| Give an instant the spread of its readings, so that `restore --at` and `--max-age` refuse what it cannot show | It is right, and is not built. It needs a field in the cluster, the API and the backup's journal. |
+
+`control.TestAnInstantIsNotDatedLateByOneClockOfAPair` is expected to fail.

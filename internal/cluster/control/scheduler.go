@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -27,8 +26,6 @@ const (
 	// That does not apply to a schedule that fires more often than oftenEvery, since a firing is then near much of the time.
 	earlyBy, oftenEvery = 2 * time.Second, time.Minute
 )
-
-var errClocksDiffer = errors.New("the voters' clocks differ on whether its time has come")
 
 // runSchedules takes each schedule's snapshots until the term ends. It keeps nothing that the next leader needs.
 func (l *Leader) runSchedules() {
@@ -160,16 +157,18 @@ func (l *Leader) snapshotFor(ctx context.Context, c meta.Claim) (string, *base.E
 		if asked == nil && s != nil && !now.IsZero() {
 			asked, wanted = s, due
 		}
+		mayBe := now
+		if latest, _ := l.dateOf(l.now(), l.voters()); schedule == "" { // a slow clock must not make the name mean the night before
+			mayBe = later(now, latest)
+		}
 		switch {
 		case s == nil || !slices.Contains(s.Tables, c.Export.Table):
 			return name, nil
 		case err != nil || now.IsZero():
-		case isAwaited(s, due, now) && (s.Last.Equal(asked.Last) || s.Last.Before(wanted)) && (schedule == "" || !named.After(due)):
+		case isAwaited(s, due, mayBe) && (s.Last.Equal(asked.Last) || s.Last.Before(wanted)) && (schedule == "" || !named.After(due)):
 			err = l.tryFiring(ctx, s.Name)
 		case schedule != "":
 			return snapshotAt(s, named, now, c)
-		case s.Last.Equal(asked.Last) && l.mayHaveCome(due):
-			err = errClocksDiffer
 		default:
 			return l.latestSnapshot(s, due, now, c)
 		}
@@ -189,12 +188,6 @@ func (l *Leader) snapshotFor(ctx context.Context, c meta.Claim) (string, *base.E
 			return "", refusal
 		}
 	}
-}
-
-// mayHaveCome reports whether a right clock may be well past a time that most clocks have not been seen to reach.
-func (l *Leader) mayHaveCome(due time.Time) bool {
-	latest, _ := l.dateOf(l.now(), l.voters())
-	return latest.Sub(due) > meta.Agreement
 }
 
 // snapshotAt returns the name of a schedule's snapshot for a time that is not due just now. The time may be in any zone.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -62,8 +63,13 @@ func TestAClockThatGoesBackNeitherRepeatsANightNorPassesOffAnEarlierOne(t *testi
 	must.Equal(t, "the last time while one clock is a day behind", r.schedule("nightly").Last.UTC(), night)
 
 	next := night.AddDate(0, 0, 1)
-	show(next.Add(time.Minute), next.Add(-time.Minute))
-	must.Equal(t, "its name while the next may be due", codeOf(r.ask(exportOf("b", "t", "nightly"))), base.Unavailable)
+	for _, after := range []time.Duration{-time.Second, 0, time.Minute} {
+		show(next.Add(after), next.Add(-time.Minute))
+		ctx, cancel := context.WithTimeout(t.Context(), scheduleEvery)
+		_, refusal := r.snapshotFor(ctx, exportOf("b", "t", "nightly"))
+		cancel()
+		must.Equal(t, "its name while the next may be due", refusal != nil && refusal.Code == base.Unavailable, true)
+	}
 	must.Equal(t, "that night's own name", codeOf(r.ask(exportOf("b", "t", "nightly@2030-01-03T00:00:00Z"))), "")
 
 	show(night.AddDate(0, 0, -1), night.AddDate(0, 0, -1))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrytide/tidemark/internal/base"
 	"github.com/quarrytide/tidemark/internal/cluster/meta"
+	"github.com/quarrytide/tidemark/internal/rigs/known"
 )
 
 func TestNoSingleClockMovesTheAgreedTimeForward(t *testing.T) {
@@ -96,4 +97,17 @@ func TestNoMinorityOfWrongClocksDatesAnInstantEarly(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnInstantIsNotDatedLateByOneClockOfAPair(t *testing.T) {
+	r := newLeaderRig(t)
+	r.tell(1, 0, 0)
+	r.tell(2, 0, 15*time.Second)
+	known.Bug(t, "instants-dated-late", func() error {
+		moment := r.now()
+		if date, dated := r.dateOf(moment, []base.NodeID{1, 2}); dated && date.Sub(rightTime(moment)) > meta.Agreement {
+			return known.Broken("it is dated %v late, and nothing says so", date.Sub(rightTime(moment)))
+		}
+		return nil
+	})
 }
