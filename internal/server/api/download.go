@@ -30,6 +30,9 @@ type selection struct {
 
 func (s *server) deleteByURL(c *call) error {
 	e, err := s.signedExport(c)
+	if e.Ended != "" && base.CodeOf(err) == base.SnapshotExpired { // its secret has ended too, so it has no word on the delivery
+		return c.replyDone(nil)
+	}
 	if err != nil {
 		return err
 	}

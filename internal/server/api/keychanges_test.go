@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http/httptest"
 	"strings"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -40,6 +41,13 @@ func TestADownloadIsBrokenOffWhenItsSecretEnds(t *testing.T) {
 		t.Errorf("it ended cleanly after %d bytes", len(got))
 	}
 	n.as("").do("GET", e.URL, "").wantError(403, base.Forbidden, "has ended")
+	n.as("").do("DELETE", e.URL, "").wantError(403, base.Forbidden, "has ended")
+
+	n.data.Change(func(c *meta.Catalog) {
+		c.Exports = slices.Clone(c.Exports)
+		c.Exports[0].Ended = base.EndReleased
+	})
+	n.as("").do("DELETE", e.URL, "").want(204)
 }
 
 // rotatingOnce is a cluster that keeps the outcome of its first rotation.
