@@ -18,3 +18,4 @@ A symbolic link would dangle once `rsync` or `cp -a` had copied it alone.
 **Cost.** One link and one folder's sync for each table. Where there are no hard links, text takes twice the room. A search of all subfolders finds each file twice.
 
 **Test.** `week.TestATextFilesNameChangesWithItsRowsAndItsAliasDoesNot`.
+`week.TestAReaderThatOpensAnAliasTwiceGetsOneNightOrAnError` shows what is left, and is marked as expected to fail.

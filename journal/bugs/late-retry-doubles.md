@@ -17,3 +17,4 @@ Over HTTP a transaction takes `Tidemark-First-Sent`. A retry that is sent over t
 **What is left.** An id of the caller's own making, with no first date, is still safe for only ten minutes: a node has nothing by which to tell its late retry from a new transaction. A process whose clock is minutes behind the key's maker's misjudges its age by that much.
 
 **Tests.** `client.TestAnotherProcessDoesNotRepeatACommitThatMayBeForgotten` and `api.TestALateRetryOfATransactionIsOnlyLookedUp`.
+`whole.TestALateRetryWithoutAFirstDateAppliesOnce` shows what is left, and is marked as expected to fail.

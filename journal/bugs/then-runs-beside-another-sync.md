@@ -28,3 +28,4 @@ In a folder without locks, the run that is taken over fails, but cannot make the
 
 **Tests.** `filelock.TestAChildKeepsALockUnlessItIsTakenBack`, and in `week`, `TestACommandThatOutlivesItsSyncKeepsOthersOut`, `TestWhatACommandLeavesRunningOnSuccessKeepsNobodyOut`,
 `TestACommandOutlastsItsConnectionToPostgreSQL` and `TestACommandThatAnotherMachineOvertookIsOwedAgain`.
+`week.TestACommandThatOutlivesItsSyncIsNotOvertakenUnnoticedInABucket` shows what is left, and is marked as expected to fail.
