@@ -24,3 +24,13 @@ Reading the code showed two more ways. A name in the key could pass to another c
 **Cost.** A replaced table with grants stops all of the source's tables until an admin acts. So does a first `--adopt` of a granted table, and a start after a recovery or on another server.
 
 **Tests.** `TestAGrantPassesToAnotherTableOnlyIfAnAdminSaysSo`, `TestAnAdoptionPassesNoGrantToAnotherColumn` and `TestACopyReadsNothingElseThatHasGotItsNames` in `rigs/following`.
+
+## Another database with the same numbers
+
+A later model-run tester made two databases from one template, and gave one the other's name. After `--recopy` the partner had the other's secret column, in one run of one on each of 15 and 18.
+The follower had taken equal numbers for equal tables whenever the system identifier and the database's name were the same. Clones and restored servers share those too.
+
+**The numbers now count only along a log that is known to be the one that was followed.** Either the slot continues it, or the database has the same OID on a server that has not restarted and shows no sign of having been put back.
+The OID alone would not do, since a clone has it. A clone without the slot cannot be told from a restarted server that has lost it, so `--recopy` asks for `--keep-grants` there too, as it does after a failover that loses the slot.
+
+`TestAGrantDoesNotPassToADatabaseOfTheSameTemplate` and `TestAGrantDoesNotPassToAServerThatWasPutBack` show it.

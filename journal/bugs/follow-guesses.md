@@ -48,6 +48,8 @@ Checking all of them would never end: a write to a partition that is then droppe
 
 `changes.TestAPartitionIsCheckedEvenIfTheCopyHasItsFirstChange` and `following.TestAColumnThatIsDroppedDuringADescriptionIsNoFault` show them.
 
+A third tester found [entries that pass through the publication](follow-passing-entries.md).
+
 ## Options
 
 | Option | Why it lost |

@@ -73,8 +73,18 @@ A partition that was made and filled with 200,000 rows in one transaction took 8
 A table is filled, attached as a partition, and dropped or detached, all between two looks, and nobody writes to it meanwhile. The positions in between lack its rows, and later ones are right. Looks are at most a quarter of a second apart while the follower runs.
 
 Take two histories. In one, a table is made, filled, attached and dropped. In the other it is never attached. `pgoutput` sends nothing for either, and they leave the same catalog, since attaching changes no row of a parent that has had a partition before.
-Yet the parent's rows differ for a while. So a follower that reads only those two must either be wrong in the first, or give no position between two looks in the second, which is to say never: it cannot make a position fall on a look, and a schedule's time lies between two.
-An event trigger would tell them apart, but needs a superuser and objects in the user's database. PostgreSQL's own subscribers never get the rows that a partition brings.
+Yet the parent's rows differ for a while. So a follower that reads only `pgoutput` and the catalog's rows must either be wrong in the first, or give no position between two looks in the second.
+PostgreSQL's own subscribers never get the rows that a partition brings.
+
+The heading holds only for those two inputs. A model-run tester showed that there are others, and that this page was wrong to say that a position cannot be made to fall on a look. None of these is built.
+
+| Option | What it gives | Why it lost |
+|---|---|---|
+| Refuse partitioned tables that are published through their root | It is exact | It refuses daily work. |
+| Read the log with `pg_walinspect` | The commits that invalidate the root's relcache numbered 2 with the attachment and 0 without, on 15 and 18 | It needs that extension, and its privileges. |
+| Watch the counter of insertions into `pg_inherits` | It differs too, 2 against 0 | It lags. |
+| Hold `ACCESS SHARE` on the root from a look to a position | That blocks `DROP` and both forms of `DETACH`, so the position falls on the look | It briefly blocks migrations, and helps neither a backlog nor a scheduled time. |
+| An event trigger | It tells the two apart | It needs a superuser, and objects in the user's database. |
 
 A table that is only detached leaves a changed row in `pg_class`, but so does any grant on any table. Giving up the overdue snapshots for each of those would narrow the case and not end it.
 `TestAPartitionThatBringsRowsAndLosesThemUnseen` is marked for it.

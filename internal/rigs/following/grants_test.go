@@ -85,6 +85,35 @@ func TestAGrantPassesToAnotherTableOnlyIfAnAdminSaysSo(t *testing.T) {
 	f.refusesGrants()
 }
 
+func TestAGrantDoesNotPassToADatabaseOfTheSameTemplate(t *testing.T) {
+	s := newStage(t, 1, people)
+	s.sql(`CREATE DATABASE first TEMPLATE postgres`, `CREATE DATABASE second TEMPLATE postgres`)
+	args := []string{"follow", s.pg.URL("follower:"+password, "first"), "--publication", source, "--recopy"}
+	f := s.start(args...)
+	f.catchUp()
+	s.grant("partner", "id", "memo")
+	f.stop()
+	s.sql(`ALTER DATABASE first RENAME TO old`, `ALTER DATABASE second RENAME TO first`)
+	s.start(args...).refusesGrants()
+}
+
+func TestAGrantDoesNotPassToAServerThatWasPutBack(t *testing.T) {
+	for name, afterwards := range map[string]string{"with its slot": `SELECT`, "without it": `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots`} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 1, accounts+people[:strings.Index(people, "CREATE PUBLICATION")]+`ALTER PUBLICATION bank ADD TABLE people`)
+			putBack(s, func(f *process) {
+				s.sql(`ALTER TABLE people ADD note text`)
+				f.catchUp()
+				s.grant("partner", "id", "note")
+				f.kill()
+			}, `ALTER TABLE people ADD ssn text; ALTER TABLE people RENAME ssn TO note`)
+			s.sql(afterwards)
+			code := s.follow("--recopy").refusesGrants()
+			s.follow("--recopy", "--keep-grants", code).matches("people")
+		})
+	}
+}
+
 func TestAnAdoptionPassesNoGrantToAnotherColumn(t *testing.T) {
 	s := newStage(t, 1, people+`; CREATE TABLE rates (id int PRIMARY KEY)`)
 	s.ok(s.client.CreateTable(t.Context(), client.Table{Name: "rates", PrimaryKey: []string{"id"}, Columns: []client.Column{{Name: "id", Type: "int64"}}}))

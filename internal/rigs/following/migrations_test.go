@@ -227,7 +227,7 @@ func (m *migrator) copySnapshot(name string, scheduled bool) bool {
 		if migratedTables[request.Table] != "" {
 			m.copies = append(m.copies, copied{request.Table, export.Source.LSN, normal(slices.Collect(strings.Lines(string(text))))})
 		} else {
-			m.seen = append(m.seen, sighting{table: request.Table, at: *export.Source, totals: totalsOf(text)})
+			m.seen = append(m.seen, sighting{table: request.Table, at: *export.Source, scheduled: scheduled, totals: totalsOf(text)})
 		}
 		m.mu.Unlock()
 	}

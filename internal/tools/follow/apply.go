@@ -270,6 +270,9 @@ func (a *applier) look(ctx context.Context) error {
 // describeAgain ends the session if a table needs more than the stream.
 func (a *applier) describeAgain(ctx context.Context) error {
 	now, err := a.conn.Describe(ctx, a.Publication)
+	if now != nil && a.note.noteRepublished(now) {
+		return cmp.Or(a.save(ctx), errReshaped)
+	}
 	if err != nil {
 		return err
 	} else if !now.ReadsAs(a.publication) {

@@ -19,7 +19,7 @@ import (
 func (s *session) checkGrants(ctx context.Context, origin upstream.Origin, tables []string) error {
 	doubted := slices.DeleteFunc(slices.Clone(tables), func(name string) bool {
 		n := s.note.Tables[name]
-		return n != nil && s.note.Origin.SameDatabase(origin) && n.Shape.SameTable(s.publication.Table(name).Shape)
+		return n != nil && n.Shape.SameTable(s.publication.Table(name).Shape)
 	})
 	code := namesCode(origin, s.publication)
 	if len(doubted) == 0 || s.KeepGrants == code {
@@ -54,7 +54,7 @@ func keysGranted(keys []client.Key, table string) (names []string) {
 
 // namesCode changes whenever a published name passes to another table or column. So a confirmation that stays in a service's command confirms nothing later.
 func namesCode(origin upstream.Origin, p *upstream.Publication) string {
-	text := fmt.Appendf(nil, "%q %q", origin.System, origin.Database)
+	text := fmt.Appendf(nil, "%q %q", origin.System, origin.DatabaseOID)
 	for _, t := range p.Tables {
 		text = fmt.Appendf(text, "\n%q %d", t.Definition.Name, t.OID)
 		for _, c := range t.Shape.Columns {
@@ -68,13 +68,16 @@ func namesCode(origin upstream.Origin, p *upstream.Publication) string {
 func (n *note) namesOnly(origin upstream.Origin) *note {
 	kept := &note{Format: noteFormat, Strict: true, Origin: origin, Publication: n.Publication, Tables: map[string]*tableNote{}}
 	for name, t := range n.Tables {
-		shape := t.Shape
-		if !n.Origin.SameDatabase(origin) {
-			shape.OID = 0
-		}
-		kept.Tables[name] = &tableNote{Shape: shape, Dropped: t.Dropped, Stale: "has a new slot"}
+		kept.Tables[name] = &tableNote{Shape: t.Shape, Dropped: t.Dropped, Stale: "has a new slot"}
 	}
 	return kept
+}
+
+// doubtNames is for a log that may not be the one which was followed. A clone or a restored server can give the same numbers to other tables and columns.
+func (n *note) doubtNames() {
+	for _, t := range n.Tables {
+		t.Shape.OID = 0
+	}
 }
 
 // noteDropped lists the names that no longer stand for the columns that they did.

@@ -7,11 +7,14 @@ package follow
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/quarrytide/tidemark/internal/tools/follow/changes"
 	"github.com/quarrytide/tidemark/internal/tools/follow/upstream"
 )
+
+const republished = "has been made again, or published in another way"
 
 // reshape notes what a table needs in order to go from its last shape to the present one, which it has at some position.
 func (t *tableNote) reshape(now *upstream.Table, at changes.LSN) {
@@ -25,7 +28,9 @@ func (t *tableNote) reshape(now *upstream.Table, at changes.LSN) {
 		t.Stale = "has changed during its copy"
 	case t.Copy != nil && !t.needsCopy():
 		t.Copy = nil
-	case same, onlyNewFile(was, now), onlyNewColumns(was, now):
+	case same, onlyNewFile(was, now):
+	case onlyNewColumns(was, now):
+		t.noteAdded(now.Shape.Columns[len(was.Columns):], at)
 	case onlyNewPartitions(was, now):
 		t.noteArrivals(was, now, at)
 	default:
@@ -35,11 +40,11 @@ func (t *tableNote) reshape(now *upstream.Table, at changes.LSN) {
 
 // onlyNewFile reports whether a table has only been truncated, which the stream says, or moved to another file with the same rows.
 // Whatever rewrites values also writes a column's row in the catalog. That leaves a spell as an unlogged table, which PostgreSQL refuses
-// to a table that the publication names, and which replaces any other's TOAST table. Of a partition's truncation the stream says nothing.
+// to a table that the publication names, and which replaces any other's TOAST table. Of a partition's truncation the stream says nothing while a parent stands for it.
 func onlyNewFile(was upstream.Shape, now *upstream.Table) bool {
 	stayedLogged := now.AlwaysLogged || was.Toast != 0 && was.Toast == now.Shape.Toast
 	was.Storage = now.Shape.Storage
-	return !now.Partitioned && stayedLogged && was.Equal(now.Shape)
+	return !now.Partitioned && !now.YieldsToParent && stayedLogged && was.Equal(now.Shape)
 }
 
 // onlyNewColumns reports whether a table has only got columns that are null in the rows which it had. A default would have been stored
@@ -73,6 +78,26 @@ func onlyNewPartitions(was upstream.Shape, now *upstream.Table) bool {
 	return now.Partitioned && was.Equal(now.Shape)
 }
 
+func (t *tableNote) noteAdded(columns []upstream.ColumnShape, at changes.LSN) {
+	if t.Added == nil {
+		t.Added = map[string]changes.LSN{}
+	}
+	for _, c := range columns {
+		t.Added[c.Name] = at
+	}
+}
+
+// noteRepublished has each table copied afresh that a look finds published in another way, or not at all, and reports whether there is a new one.
+// An entry that joins the publication and leaves again writes no row that stays, so a later look may not find that.
+func (n *note) noteRepublished(p *upstream.Publication) (found bool) {
+	for _, t := range n.Tables {
+		if t.Stale == "" && !p.Publishes(t.Shape) {
+			t.Stale, found = republished, true
+		}
+	}
+	return found
+}
+
 func (t *tableNote) noteArrivals(was upstream.Shape, now *upstream.Table, at changes.LSN) {
 	for holder, maker := range now.CameEmpty {
 		if was.Storage[holder] == "" {
@@ -83,6 +108,7 @@ func (t *tableNote) noteArrivals(was upstream.Shape, now *upstream.Table, at cha
 
 // forgetUpTo forgets what matters only to the stream before a position.
 func (t *tableNote) forgetUpTo(position changes.LSN) {
+	maps.DeleteFunc(t.Added, func(_ string, until changes.LSN) bool { return until <= position })
 	t.Newcomers = slices.DeleteFunc(t.Newcomers, func(a changes.Arrival) bool { return a.Seen <= position })
 }
 
@@ -90,7 +116,7 @@ func (t *tableNote) forgetUpTo(position changes.LSN) {
 func describeChange(was upstream.Shape, now *upstream.Table) string {
 	switch {
 	case was.Published != now.Shape.Published:
-		return "has been made again, or is published in another way"
+		return republished
 	case was.Guard != now.Shape.Guard:
 		return "has had its key made again"
 	}

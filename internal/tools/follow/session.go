@@ -37,7 +37,7 @@ func (r *run) session(ctx context.Context) (err error) {
 	r.keep(nil)
 	defer s.close()
 	if err = s.open(ctx); err != nil {
-		return err
+		return s.refuse(ctx, err)
 	}
 	if err = s.followClock(ctx); err != nil {
 		return err
@@ -49,6 +49,51 @@ func (r *run) session(ctx context.Context) (err error) {
 		return fmt.Errorf("%w: %s", errReshaped, err.Error())
 	}
 	return err
+}
+
+// refuse returns why a session could not open. If a person must act, who may undo a change of the publication, it first notes what that has done to the tables.
+func (s *session) refuse(ctx context.Context, cause error) error {
+	if s.publication == nil || !needsPerson(cause) {
+		return cause
+	}
+	err := s.leaveNote(ctx)
+	if err == nil || needsPerson(err) || client.CodeOf(err) == client.NotFound {
+		return cause
+	}
+	return err
+}
+
+// leaveNote takes the source from no follower that is running, since that sees the publication for itself.
+func (s *session) leaveNote(ctx context.Context) error {
+	source, err := s.client.Source(ctx, s.Name)
+	if err != nil || s.follower == nil && source.State != "stopped" {
+		return err
+	}
+	seen, err := decodeNote(source.Note)
+	if err != nil || seen.Publication != s.Publication || !seen.noteRepublished(s.publication) {
+		return err
+	}
+	_, differs, err := s.server.Identify(ctx, seen.Origin, 0)
+	if err != nil || differs != "" {
+		return err
+	}
+	if s.follower == nil {
+		s.follower, err = s.client.Follow(ctx, client.SourceRequest{Name: s.Name, Tables: source.Tables})
+		if err != nil {
+			return err
+		}
+		close(s.claimed)
+	}
+	source, err = s.follower.Resume(ctx)
+	if err != nil || source.Note == "" {
+		return err
+	}
+	err = s.readNote(source)
+	if err != nil {
+		return err
+	}
+	s.note.noteRepublished(s.publication)
+	return s.save(ctx)
 }
 
 func (s *session) close() {
@@ -96,12 +141,10 @@ func (s *session) open(ctx context.Context) error {
 		return err
 	}
 	if lost == "" && s.note.Start != 0 && !s.proven {
-		lost, err = s.rewound(ctx, source)
+		lost, err = s.checkMarks(ctx, source, origin)
 	}
 	if err != nil {
 		return err
-	} else if lost != "" && !s.Recopy {
-		return needsRecopy(lost)
 	}
 	if lost != "" || s.note.Slot == "" {
 		err = s.beginAfresh(ctx, origin, lost)
@@ -110,10 +153,25 @@ func (s *session) open(ctx context.Context) error {
 	if err == nil && (!s.proven || s.note.Marks.Text == "") {
 		err = s.beginMarks(ctx)
 	}
+	if err == nil && s.note.noteRepublished(s.publication) {
+		err = s.save(ctx)
+	}
 	if err != nil || s.note.Start != 0 {
 		return err
 	}
 	return s.createSlot(ctx)
+}
+
+// checkMarks is the part of [session.examine] that needs the slot, and so waits until the source has been taken over.
+func (s *session) checkMarks(ctx context.Context, source client.Source, origin upstream.Origin) (lost string, _ error) {
+	lost, err := s.rewound(ctx, source)
+	if err != nil || lost == "" {
+		return "", err
+	} else if !s.Recopy {
+		return "", needsRecopy(lost)
+	}
+	s.note.doubtNames()
+	return lost, s.checkTables(ctx, source, origin)
 }
 
 func (s *session) takeOver(ctx context.Context) error {
@@ -166,6 +224,7 @@ func (s *session) examine(ctx context.Context, source client.Source) (_ upstream
 		return upstream.Origin{}, "", err
 	}
 	origin, lost, err := s.server.Identify(ctx, s.note.Origin, s.note.furthest(source))
+	sameRun := lost == "" && origin == s.note.Origin
 	if err == nil && lost == "" && s.note.Start != 0 {
 		lost, err = s.slotFault(ctx, changes.LSN(source.LSN))
 	}
@@ -177,19 +236,27 @@ func (s *session) examine(ctx context.Context, source client.Source) (_ upstream
 	case lost != "" && !s.Recopy:
 		return origin, "", needsRecopy(lost)
 	}
+	if !sameRun && (lost != "" || s.note.Start == 0) { // only a slot can show the marks
+		s.note.doubtNames()
+	}
+	return origin, lost, s.checkTables(ctx, source, origin)
+}
+
+// checkTables refuses to delete tables, or to pass their grants on, where the options do not allow that.
+func (s *session) checkTables(ctx context.Context, source client.Source, origin upstream.Origin) error {
 	existing, err := s.clusterTables(ctx)
 	if err != nil {
-		return origin, "", err
+		return err
 	}
 	drop, err := s.tablesToDrop(existing, source.Tables)
 	if err != nil {
-		return origin, "", err
+		return err
 	}
 	filled := slices.DeleteFunc(s.withPublished(nil), func(name string) bool {
 		_, exists := existing[name]
 		return !exists || slices.Contains(drop, name) || !s.Adopt && !slices.Contains(source.Tables, name)
 	})
-	return origin, lost, s.checkGrants(ctx, origin, filled)
+	return s.checkGrants(ctx, origin, filled)
 }
 
 // readNote keeps what the names stand for if the cluster has erased the note during this run, as it does when a table is adopted.

@@ -78,6 +78,7 @@ type relation struct {
 // Decoder reads the messages of pgoutput's first protocol, in which each transaction comes whole and after its commit.
 type Decoder struct {
 	tables    map[uint32]*Table
+	holding   map[uint32]*Table // by the relations that hold their rows
 	relations map[uint32]*relation
 
 	piece     Piece
@@ -89,9 +90,12 @@ type Decoder struct {
 
 // NewDecoder returns a decoder for a new connection.
 func NewDecoder(tables []*Table) *Decoder {
-	d := &Decoder{tables: map[uint32]*Table{}, relations: map[uint32]*relation{}}
+	d := &Decoder{tables: map[uint32]*Table{}, holding: map[uint32]*Table{}, relations: map[uint32]*relation{}}
 	for _, t := range tables {
 		d.tables[t.OID] = t
+		for _, holder := range t.Partitions {
+			d.holding[holder] = t
+		}
 	}
 	return d
 }
@@ -158,8 +162,8 @@ func (d *Decoder) table(oid uint32) *Table {
 func (d *Decoder) change(m rowMessage) (err error) {
 	partition := d.described
 	d.described = 0
-	if root := d.tables[m.relation]; root != nil && partition != 0 && partition != m.relation {
-		err = d.checkPartition(root, partition)
+	if partition != 0 && partition != m.relation {
+		err = d.checkPartition(m.relation, partition)
 	}
 	t := d.table(m.relation)
 	if err != nil || t == nil {
@@ -170,7 +174,7 @@ func (d *Decoder) change(m rowMessage) (err error) {
 		return errors.New("a row has come before its table's description")
 	}
 	if r.converter == nil {
-		err = r.match(t)
+		err = r.match(t, d.piece.Reach)
 	}
 	if err != nil {
 		return err
@@ -213,10 +217,19 @@ func (d *Decoder) add(c Change) {
 	d.piece.Bytes += changeBytes + len(c.Row) + len(c.Key) + len(c.Old)
 }
 
+// precedesDescription reports whether the transaction had committed when a table was described for its copy.
+func (d *Decoder) precedesDescription(t *Table) bool {
+	return d.piece.Reach <= t.Copied && int32(d.piece.XID-t.Described) < 0
+}
+
 // checkPartition goes before a partition's first change since it was described. The later ones do not name it, so that holds even if the copy has this one.
 // But what was wrong with it before the table was described had ended by then, and PostgreSQL describes a partition again once it has changed.
-func (d *Decoder) checkPartition(t *Table, partition uint32) error {
-	if d.piece.Reach <= t.Copied && int32(d.piece.XID-t.Described) < 0 {
+func (d *Decoder) checkPartition(root, partition uint32) error {
+	if owner := d.holding[partition]; owner != nil && owner.OID != root && !d.precedesDescription(owner) {
+		return &Gap{owner.Name, "has been published through another table for a while"}
+	}
+	t := d.tables[root]
+	if t == nil || d.precedesDescription(t) {
 		return nil
 	}
 	if !slices.Contains(t.Partitions, partition) {
@@ -265,11 +278,16 @@ func (d *Decoder) convert(c *Change, r *relation, m *rowMessage, hasOld bool) (e
 	return nil
 }
 
-// match requires the message to have the table's first columns, each with its name and type. The others were added later, and are null.
-func (r *relation) match(t *Table) error {
+// match requires the message to have the table's first columns, each with its name and type. The others must have been added later, and are null.
+func (r *relation) match(t *Table, reach LSN) error {
 	for i, c := range r.message.Columns {
 		if i >= len(t.Columns) || c.Name != t.Columns[i].Name || (Type{c.DataType, c.TypeModifier}) != t.Types[i] {
 			return &Gap{t.Name, fmt.Sprintf("has had another column %q for a while", c.Name)}
+		}
+	}
+	for _, c := range t.Columns[len(r.message.Columns):] {
+		if reach > t.Added[c.Name] {
+			return &Gap{t.Name, fmt.Sprintf("has been published without its column %q for a while", c.Name)}
 		}
 	}
 	if err := checkIdentity(t, r.message); err != nil {

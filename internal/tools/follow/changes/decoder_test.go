@@ -76,7 +76,7 @@ func TestUnchangedValuesComeFromTheOldTupleOrAreKept(t *testing.T) {
 
 func TestOnlyRowsWithTheTablesFirstColumnsAreFollowed(t *testing.T) {
 	table := *docs
-	table.History = History{Copied: 10}
+	table.History = History{Copied: 10, Added: map[string]LSN{"body": 20}}
 	for name, c := range map[string]struct {
 		at      uint64
 		columns []string
@@ -84,7 +84,9 @@ func TestOnlyRowsWithTheTablesFirstColumnsAreFollowed(t *testing.T) {
 		gap     bool
 	}{
 		"in the copy":           {9, []string{"id", "x", "y"}, 0, false},
-		"before an addition":    {10, []string{"id", "n"}, 1, false},
+		"before an addition":    {19, []string{"id", "n"}, 1, false},
+		"after that":            {20, []string{"id", "n"}, 0, true},
+		"without an old column": {10, []string{"id"}, 0, true},
 		"an unknown column":     {10, []string{"id", "n", "x"}, 0, true},
 		"a further column":      {10, []string{"id", "n", "body", "x"}, 0, true},
 		"a missing column":      {10, []string{"id", "body"}, 0, true},
@@ -105,6 +107,17 @@ func TestAPartitionIsCheckedEvenIfTheCopyHasItsFirstChange(t *testing.T) {
 		table := *docs
 		table.History = History{Copied: 15, Described: described}
 		first := decodeAll(&table, begin(10), describe("id", "n", "body"), unknown, write('I', "N 1 2 3"), commit(15))[0]
+		must.Equal(t, "whether there is a gap", first.Gap != nil, gap)
+	}
+}
+
+func TestAChangeUnderAnotherTablesNameIsAGap(t *testing.T) {
+	own := describe("id", "n", "body")
+	be.PutUint32(own[1:], docs.OID+1)
+	for described, gap := range map[uint32]bool{xid: true, xid + 1: false} {
+		table := *docs
+		table.OID, table.Partitions, table.History = docs.OID+1, []uint32{docs.OID + 1}, History{Copied: 15, Described: described}
+		first := decodeAll(&table, begin(10), describe("id", "n", "body"), own, write('I', "N 1 2 3"), commit(15))[0]
 		must.Equal(t, "whether there is a gap", first.Gap != nil, gap)
 	}
 }

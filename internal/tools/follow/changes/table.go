@@ -25,6 +25,8 @@ type History struct {
 	Copied LSN `json:",omitempty"`
 	// Described is the oldest transaction that may have committed after the table was described for its copy.
 	Described uint32 `json:",omitempty"`
+	// Added has the columns that came after the copy, each with a position after which no row lacks it, until the stream has passed that.
+	Added map[string]LSN `json:",omitempty"`
 	// Newcomers has the partitions that came after the copy, until the stream has passed them.
 	Newcomers []Arrival `json:",omitempty"`
 }

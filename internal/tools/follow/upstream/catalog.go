@@ -19,7 +19,12 @@ type Publication struct {
 	// Probe is as of the description, and Relations is what to give the next one.
 	Probe     Probe
 	Relations []uint32
+
+	published map[string]bool // each table's [Shape.Published], even if it cannot be followed
 }
+
+// Publishes reports whether it has a table in the same way as when that had some shape.
+func (p *Publication) Publishes(s Shape) bool { return p.published[s.Published] }
 
 // Table returns the table that has a name in the cluster, or nil.
 func (p *Publication) Table(name string) *Table {
@@ -53,6 +58,7 @@ type relationRow struct {
 	Filter                  string
 	Entries                 string // the rows of the catalog by which it is published
 	Named                   bool   // by the publication, and not only through its schema or a parent
+	YieldsToParent          bool
 	Toast                   uint32
 	SeesPartitions          bool // the role may read tableoid
 	LastColumn              int
@@ -103,10 +109,12 @@ const tablesQuery = `WITH keys AS NOT MATERIALIZED (
 		coalesce((SELECT min(oid) FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid)::int8 AS guard
 	FROM pg_index WHERE indisvalid)
 SELECT json_build_object('OID', c.oid::int8, 'Schema', n.nspname, 'Name', c.relname, 'Partitioned', c.relkind = 'p', 'Published', t.attnames, 'Filter', t.rowfilter,
-	'Listed', listed,
+	'Listed', listed, 'YieldsToParent', c.relispartition AND p.pubviaroot AND NOT p.puballtables,
 	'Entries', concat_ws(' ', p.oid, p.xmin, ARRAY(SELECT oid FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (line) ORDER BY 1),
-		ARRAY(SELECT s.oid || ':' || d.xmin FROM pg_publication_namespace s JOIN pg_depend d ON d.refclassid = 'pg_namespace'::regclass AND d.refobjid = s.pnnspid
-			WHERE s.pnpubid = p.oid AND d.classid = 'pg_class'::regclass AND d.objid = ANY (line) ORDER BY 1),
+		ARRAY(SELECT concat(s.oid, ':', d.xmin) FROM pg_depend d LEFT JOIN pg_publication_namespace s ON s.pnpubid = p.oid AND s.pnnspid = d.refobjid
+			WHERE d.classid = 'pg_class'::regclass AND d.objid = ANY (line) AND d.refclassid = 'pg_namespace'::regclass ORDER BY 1),
+		ARRAY(SELECT a.xmin::text FROM pg_publication_rel r JOIN pg_depend d ON d.classid = 'pg_publication_rel'::regclass AND d.objid = r.oid AND d.refclassid = 'pg_class'::regclass
+			JOIN pg_attribute a ON a.attrelid = d.refobjid AND a.attnum = d.refobjsubid WHERE r.prpubid = p.oid AND r.prrelid = c.oid AND a.attname <> ALL (t.attnames) ORDER BY a.attnum),
 		ARRAY(SELECT xmin::text FROM pg_inherits WHERE inhrelid = ANY (line) AND c.relispartition ORDER BY inhrelid)),
 	'Named', EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid), 'Toast', c.reltoastrelid::int8,
 	'SeesPartitions', has_column_privilege(c.oid, 'tableoid', 'SELECT'), 'LastColumn', CASE WHEN listed THEN 0 ELSE c.relnatts END, 'Secured', row_security_active(c.oid), 'SendsGenerated', current_setting('server_version_num')::int >= 180000,
@@ -143,7 +151,8 @@ const typesQuery = `SELECT json_build_object('OID', oid::int8, 'Name', typname,
 	'Element', CASE WHEN typcategory = 'A' OR typoutput = 'array_out'::regproc THEN typelem::int8 WHEN typtype IN ('r', 'm') THEN (SELECT rngsubtype::int8 FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) END,
 	'Labels', (SELECT json_object_agg(e.oid, json_build_object('Text', enumlabel, 'Writer', e.xmin::text::int8)) FROM pg_enum e WHERE enumtypid = t.oid)) FROM pg_type t`
 
-// Describe reads a publication's tables as they are between two changes of the catalog. Its error names every table that cannot be followed.
+// Describe reads a publication's tables as they are between two changes of the catalog. Its error names every table that cannot be followed,
+// and then comes with a description that serves only for [Publication.Publishes].
 func (c *Conn) Describe(ctx context.Context, name string) (*Publication, error) {
 	for relations := []uint32{}; ; {
 		before, err := c.Probe(ctx, relations)
@@ -159,7 +168,7 @@ func (c *Conn) Describe(ctx context.Context, name string) (*Publication, error) 
 		case p != nil && !slices.Equal(relations, p.Relations): // the fingerprint has not covered its columns
 			relations = p.Relations
 		case failure != nil:
-			return nil, failure
+			return p, failure
 		default:
 			p.Probe = after
 			return p, nil
@@ -207,7 +216,7 @@ func newPublication(name string, relations []relationRow, types []typeRow, utf8 
 	for _, t := range types {
 		typeByOID[t.OID] = t
 	}
-	p := &Publication{Name: name}
+	p := &Publication{Name: name, published: map[string]bool{}}
 	var faults []error
 	for i, r := range relations {
 		t, err := newTable(r, typeByOID, utf8)
@@ -217,7 +226,7 @@ func newPublication(name string, relations []relationRow, types []typeRow, utf8 
 		if err != nil {
 			faults = append(faults, fmt.Errorf("table %s %w", quoteName(r.Schema, r.Name), err))
 		}
-		p.Tables = append(p.Tables, t)
+		p.Tables, p.published[r.published()] = append(p.Tables, t), true
 		for _, h := range r.Holders {
 			p.Relations = append(p.Relations, h.OID)
 		}

@@ -199,11 +199,22 @@ type Origin struct {
 	System   string
 	Database string
 	Timeline int32
+	// DatabaseOID and Started, which is when the server did, are empty in a note of release 0.6.
+	DatabaseOID string `json:",omitempty"`
+	Started     string `json:",omitempty"`
 }
 
-// SameDatabase reports whether the numbers of tables and columns mean the same in both.
-func (o Origin) SameDatabase(other Origin) bool {
-	return o.System == other.System && o.Database == other.Database
+func identify(ctx context.Context, conn *pgconn.PgConn) (_ Origin, end LSN, _ error) {
+	system, err := pglogrepl.IdentifySystem(ctx, conn)
+	if err != nil {
+		return Origin{}, 0, err
+	}
+	results, err := conn.Exec(ctx, `SELECT oid, extract(epoch FROM pg_postmaster_start_time()) FROM pg_database WHERE datname = current_database()`).ReadAll()
+	if err != nil {
+		return Origin{}, 0, err
+	}
+	row := results[0].Rows[0]
+	return Origin{system.SystemID, system.DBName, system.Timeline, string(row[0]), string(row[1])}, system.XLogPos, nil
 }
 
 // Identify returns the server's origin. If the log up to some position of an earlier origin is not part of its own, it also says why not.
@@ -213,8 +224,7 @@ func (s *Server) Identify(ctx context.Context, earlier Origin, upTo LSN) (_ Orig
 		return Origin{}, "", err
 	}
 	defer closeConn(conn)
-	system, err := pglogrepl.IdentifySystem(ctx, conn)
-	now := Origin{system.SystemID, system.DBName, system.Timeline}
+	now, end, err := identify(ctx, conn)
 	switch {
 	case err != nil, earlier == Origin{}:
 		return now, "", err
@@ -222,8 +232,10 @@ func (s *Server) Identify(ctx context.Context, earlier Origin, upTo LSN) (_ Orig
 		return now, fmt.Sprintf("this is another server than the one that was followed: its system identifier is %s, and not %s", now.System, earlier.System), nil
 	case now.Database != earlier.Database:
 		return now, fmt.Sprintf("this is the database %q, and %q was followed", now.Database, earlier.Database), nil
-	case system.XLogPos < upTo:
-		return now, fmt.Sprintf("the server has lost transactions that were followed: its log ends at %v, before %v", system.XLogPos, upTo), nil
+	case now.DatabaseOID != earlier.DatabaseOID && earlier.DatabaseOID != "":
+		return now, fmt.Sprintf("another database than the one that was followed has the name %q", now.Database), nil
+	case end < upTo:
+		return now, fmt.Sprintf("the server has lost transactions that were followed: its log ends at %v, before %v", end, upTo), nil
 	case now.Timeline == earlier.Timeline:
 		return now, "", nil
 	}

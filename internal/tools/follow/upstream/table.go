@@ -25,6 +25,8 @@ type Table struct {
 	Partitioned bool
 	// AlwaysLogged says that PostgreSQL would refuse to make it unlogged, as the publication names it.
 	AlwaysLogged bool
+	// YieldsToParent says that it is a partition, for which a parent would stand in the stream if that joined the publication.
+	YieldsToParent bool
 	// CameEmpty has the partitions that are known to have brought no rows and to have their first files, with the transactions that made them.
 	CameEmpty map[uint32]uint32
 
@@ -38,7 +40,7 @@ type Table struct {
 
 // Shape has all on which it depends whether a copy of a table and the stream together give its rows. Followers store it.
 type Shape struct {
-	// Published changes when the table is made again, or enters the publication in another way.
+	// Published changes when the table is made again, moves to another schema or enters the publication in another way, and with the unpublished columns that its filter reads.
 	Published string
 	// OID is the table's, within which the numbers of columns count.
 	OID uint32
@@ -113,8 +115,8 @@ func newTable(r relationRow, types map[uint32]typeRow, utf8 bool) (*Table, error
 	}
 	t := &Table{
 		OID: r.OID, Definition: schema.Definition{Name: r.Name, PrimaryKey: key}, relation: quoteName(r.Schema, r.Name), filter: r.Filter,
-		Partitioned: r.Partitioned, AlwaysLogged: r.Named, CameEmpty: map[uint32]uint32{},
-		Shape:   Shape{Published: fmt.Sprint(r.OID, " ", r.Entries), OID: r.OID, Key: key, Guard: guard, LastColumn: r.LastColumn, Storage: map[uint32]string{}, Toast: r.Toast},
+		Partitioned: r.Partitioned, AlwaysLogged: r.Named, YieldsToParent: r.YieldsToParent, CameEmpty: map[uint32]uint32{},
+		Shape:   Shape{Published: r.published(), OID: r.OID, Key: key, Guard: guard, LastColumn: r.LastColumn, Storage: map[uint32]string{}, Toast: r.Toast},
 		holders: map[uint32]holderRow{}, order: make([]string, len(key)), operand: make([]string, len(key)),
 	}
 	for _, h := range r.Holders {
@@ -146,6 +148,8 @@ func newTable(r relationRow, types map[uint32]typeRow, utf8 bool) (*Table, error
 	}
 	return t, nil
 }
+
+func (r *relationRow) published() string { return fmt.Sprint(r.OID, " ", r.Entries) }
 
 // key returns columns that identify a row at every moment, and that each update and delete sends, with what keeps them unique.
 func (r *relationRow) key() (key []string, guard uint32, _ error) {
