@@ -11,4 +11,4 @@
 
 [The backlog after a stall](backlog-after-stall.md) and [starved cores](starved-suite.md) have their own entries.
 
-**Tests.** `whole.TestWritesThatWaitForHotRowsLeaveRoomForReadsOfAnotherTable` is marked as expected to fail. The others have no test yet.
+**Tests.** `txn.TestTransactionsOnWideRowsThatAreRefusedForRoomCostReplicasNothing`, which shows the first bug's cause, and `whole.TestWritesThatWaitForHotRowsLeaveRoomForReadsOfAnotherTable` are marked as expected to fail. The others have no test yet.

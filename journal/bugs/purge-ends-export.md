@@ -10,4 +10,4 @@
 
 By reasoning, the same allowance fails to guard the disk's reserve. [Soft budgets](soft-budget.md) and [the disk's limit](disk-limit-gives-way.md) have their own entries.
 
-**Tests.** `whole.TestAPurgeAfterAWideColumnWasDroppedEndsNoExport` is marked as expected to fail. The other two have no test yet.
+**Tests.** `whole.TestNoPurgeEndsAnExport` shows the last two, and is marked as expected to fail. The first has no test yet.

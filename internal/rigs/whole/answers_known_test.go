@@ -1,9 +1,10 @@
 package whole
 
 import (
-	"net/http"
 	"testing"
 	"time"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/known"
@@ -40,16 +41,15 @@ func TestPointReadsShowNoPartOfASourcesTransaction(t *testing.T) {
 		f := s.copied()
 		s.check(s.write(s.split(f, at(2)), "left", 2))
 		known.Bug(t, "source-half-seen", func() error {
-			var counts []int
+			var counts []int64
 			for _, table := range sourceTables {
-				var read struct{ Row struct{ N int } }
-				err := s.Storage[0].Call(http.MethodGet, "/v1/tables/"+table+"/row?id=1", "", &read)
-				if err != nil {
-					_, err = s.hasty.Get(s.ctx, table, []byte(`{"id":1}`))
-					s.want("a point read that fails", err, client.Unavailable)
+				read, err := s.hasty.Get(s.ctx, table, []byte(`{"id":1}`))
+				if client.CodeOf(err) == client.Unavailable {
 					return nil
+				} else if err != nil {
+					return err
 				}
-				counts = append(counts, read.Row.N)
+				counts = append(counts, gjson.GetBytes(read.Row, "n").Int())
 			}
 			if counts[0] > counts[1] {
 				return known.Broken("one read has transaction %d, and a later one only transaction %d", counts[0], counts[1])

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/rigs/known"
 	"github.com/quarrytide/tidemark/internal/rigs/must"
@@ -60,40 +62,57 @@ func TestNoWriteWaitsForAPinWhileTheLeadersLogStalls(t *testing.T) {
 	}))
 }
 
-func TestAPurgeAfterAWideColumnWasDroppedEndsNoExport(t *testing.T) {
-	const rows, rowBytes, budget = 40, 20_000, 400_000
-	known.Bug(t, "purge-ends-export", shownBy(t, Options{Seed: 1, Storage: 1}, func(c *Cluster) error {
+// outlivesPurges exports wide rows under a budget of half their size, changes the table, and deletes them in some purges at once.
+func outlivesPurges(t *testing.T, purges int, dropped []string) func() error {
+	const rows, rowBytes = 160, 5000
+	return shownBy(t, Options{Seed: 1, Storage: 1}, func(c *Cluster) error {
 		ctx, admin := context.Background(), c.connect(c.key)
 		defer admin.Close()
 		columns := []client.Column{{Name: "id", Type: "int64"}, {Name: "n", Type: "int64"}, {Name: "body", Type: "string"}}
 		c.check(admin.CreateTable(ctx, client.Table{Name: "orders", PrimaryKey: []string{"id"}, Columns: columns}))
 		for id := range rows {
-			_, err := admin.Commit(ctx, client.Put("orders", fmt.Appendf(nil, `{"id":%d,"n":1,"body":%q}`, id, strings.Repeat("x", rowBytes))))
+			_, err := admin.Commit(ctx, client.Put("orders", fmt.Appendf(nil, `{"id":%d,"n":%d,"body":%q}`, id, id%purges, strings.Repeat("x", rowBytes))))
 			c.check(err)
 		}
-		e, err := admin.CreateExport(ctx, client.ExportRequest{Table: "orders", StorageBudgetBytes: new(int64(budget))})
+		e, err := admin.CreateExport(ctx, client.ExportRequest{Table: "orders", StorageBudgetBytes: new(int64(rows * rowBytes / 2))})
 		c.check(err)
 		isActive := func() bool {
 			time.Sleep(5 * time.Second)
 			c.check(c.Storage[0].Call(http.MethodGet, "/v1/exports/"+e.ID, "", &e))
 			return e.State == "active"
 		}
-		_, err = admin.AlterTable(ctx, "orders", client.TableChange{Drop: []string{"body"}})
-		c.check(err)
+		if dropped != nil {
+			_, err = admin.AlterTable(ctx, "orders", client.TableChange{Drop: dropped})
+			c.check(err)
+		}
 		if !isActive() {
 			c.Fatalf("the export ended before the purge: %s", e.Reason)
 		}
 		purging, cancel := context.WithTimeout(ctx, 30*time.Second)
 		defer cancel()
-		_, err = admin.DeleteRows(purging, client.DeleteRowsRequest{Table: "orders", Where: []client.Condition{{Column: "n", Op: "=", Value: []byte("1")}}})
-		if purging.Err() == nil { // it should wait for the export
+		var all errgroup.Group
+		for n := range purges {
+			all.Go(func() error {
+				_, err := admin.DeleteRows(purging, client.DeleteRowsRequest{Table: "orders", Where: []client.Condition{{Column: "n", Op: "=", Value: fmt.Append(nil, n)}}})
+				return err
+			})
+		}
+		if err := all.Wait(); purging.Err() == nil { // they should wait for the export
 			c.check(err)
 		}
 		if !isActive() {
 			return known.Broken("the export has ended, with the reason %q", e.Reason)
 		}
 		return nil
-	}))
+	})
+}
+
+func TestNoPurgeEndsAnExport(t *testing.T) {
+	if err := outlivesPurges(t, 1, nil)(); err != nil {
+		t.Fatal("one plain purge:", err)
+	}
+	t.Run("after a wide column was dropped", func(t *testing.T) { known.Bug(t, "purge-ends-export", outlivesPurges(t, 1, []string{"body"})) })
+	t.Run("sixteen at once", func(t *testing.T) { known.Bug(t, "purge-ends-export", outlivesPurges(t, 16, nil)) })
 }
 
 func TestWritesThatWaitForHotRowsLeaveRoomForReadsOfAnotherTable(t *testing.T) {
