@@ -29,13 +29,18 @@ It costs up to half a second of lag before each scheduled time, and 20 ms of one
 
 If the server's clock is more than a second behind the source's time, the source gives up its position, and is next whole at the present, with the present's time. It copies nothing for that.
 
+Its schedules stayed ahead, as a later model-run tester found in one run of one on each of 15 and 18. A time that was 120 s ahead had left 24 snapshots for times to come, and as each came, partners got its old rows. A schedule that was made while the time was a day ahead took none.
+From cluster version 7 the meta leader takes a schedule back to the first time that has come by neither the source's clock nor the cluster's, and ends its snapshots from there on.
+Going by the source's clock alone would let a clock that is wrongly set back end sound snapshots. So a snapshot that was taken early, and whose time has passed before the source's is set right, stays until its lease ends.
+
 ## A table that could not be deleted
 
 `follow --drop` gave a table up, and then found that a live export kept it from being deleted. It stayed as an ordinary table, whose exports had the present as their time, and `sync --max-age 5s` took its stale rows.
 
-The table is now deleted while it is still the source's. That needs a split without a pin, so the source has no position for that moment, and then gets its old one back. A follower that is killed just then leaves new exports with 503 until it runs again.
-A new command of the meta group would avoid that, but the old way would have to stay for clusters that are being upgraded.
+The table is now deleted while it is still the source's. That needs a split, whose pin would forbid the deletion.
+The first fix gave up the position and the pin for that moment. A later model-run tester showed, on 15 and 18, that a source which was already split then lost its last whole instant for all tables, even if the deletion was refused. Release 0.6 did so too.
+From cluster version 7 the pin gives the table up, in the command that deletes it. Checking for uses beforehand would have left a race with new exports, and a deletion that succeeded would still have cost the instant. A cluster that is still at version 6 goes the old way.
 
 ## Tests
 
-`TestASnapshotWaitsForCommitsThatAreNotYetOnTheDisk`, `TestTheTimesOfReplicatedTransactionsMoveNoSnapshot`, `TestTheSourcesTimeGoesBackWithTheServersClock` and `TestATableThatCannotBeDeletedStaysTheSources` in `rigs/following`, and `follow.TestNoTransactionIsPlacedOnTheWrongSideOfATime`.
+`TestASnapshotWaitsForCommitsThatAreNotYetOnTheDisk`, `TestTheTimesOfReplicatedTransactionsMoveNoSnapshot`, `TestTheSourcesTimeGoesBackWithTheServersClock`, `TestATableThatCannotBeDeletedStaysTheSources` and `TestADropLeavesTheLastWholeInstantToTheOtherTables` in `rigs/following`, `control.TestAScheduleGoesBackWithItsSourcesTime`, and `follow.TestNoTransactionIsPlacedOnTheWrongSideOfATime`.

@@ -119,13 +119,24 @@ func (l *Leader) sourceOfSchedule(name string) (s *meta.Schedule, f *meta.Follow
 
 // fireAtSource takes a schedule's snapshot if its source has stopped at its time, and tells the source where to stop next.
 // That is the latest time that has passed by the wall clocks, if the source has not, so a follower that is far behind stops only a few times.
+// If the source's time was ahead and has gone back, the schedule goes back too.
 func (l *Leader) fireAtSource(name string) error {
 	for fired := false; ; {
 		s, f := l.sourceOfSchedule(name)
 		now, known := l.wallClock()
-		switch {
-		case f == nil || f.Position.LSN == 0 || !known || l.now() == 0:
+		if f == nil || f.Position.LSN == 0 || !known || l.now() == 0 {
 			return nil
+		}
+		times, err := timetable.Parse(s.Cron, s.TimeZone)
+		if err != nil {
+			return err
+		}
+		after := later(s.Last, f.Reached().Add(-time.Nanosecond))
+		next := later(times.Next(after), times.Upcoming(after, now))
+		// Both clocks must be short of a time, so that one which goes back wrongly ends no snapshot.
+		switch unreached := times.Next(later(s.Created, later(f.Reached(), now))); {
+		case s.IsBeyond(unreached) && l.canRewind():
+			next = unreached
 		case s.IsAimed(f) && (fired || f.Split || !f.Position.Time.Equal(*s.Next)):
 			return nil
 		case s.IsAimed(f):
@@ -135,15 +146,16 @@ func (l *Leader) fireAtSource(name string) error {
 			fired = true
 			continue
 		}
-		times, err := timetable.Parse(s.Cron, s.TimeZone)
+		_, err = l.propose(l.ctx, &meta.Command{Aim: &meta.Aim{Schedule: name, Last: s.Last, Next: next}})
 		if err != nil {
 			return err
 		}
-		after := later(s.Last, f.Reached().Add(-time.Nanosecond))
-		if _, err := l.propose(l.ctx, &meta.Command{Aim: &meta.Aim{Schedule: name, Last: s.Last, Next: later(times.Next(after), times.Upcoming(after, now))}}); err != nil {
-			return err
-		}
 	}
+}
+
+func (l *Leader) canRewind() (can bool) {
+	l.inspect(func(m *meta.Machine) { can = m.Format >= meta.RewindsSince })
+	return can
 }
 
 func later(a, b time.Time) time.Time {

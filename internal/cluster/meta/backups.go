@@ -136,14 +136,16 @@ func (m *Machine) vetRound(snapshot string) *Result {
 	return nil
 }
 
-// giveUpTable takes a table that is about to be deleted out of the rounds' snapshots, and ends their exports of it. It does nothing if anyone else holds the table.
+// giveUpTable takes a table that is about to be deleted out of the rounds' snapshots and its source's hold, and ends the rounds' exports of it. It does nothing if anyone else holds the table.
 func (m *Machine) giveUpTable(name string) *Result {
-	if len(m.Catalog.Backups) == 0 {
+	holdYields := m.Format >= yieldingHoldsSince && m.hold(m.Catalog.OwnerOf(name)) != nil
+	if len(m.Catalog.Backups) == 0 && !holdYields {
 		return nil
 	}
+	yields := func(s Snapshot) bool { return IsRound(s.Name) || s.Hold && holdYields }
 	named := func(id base.TableID) bool { return m.pinnedTable(id).Definition.Name == name }
 	switch {
-	case slices.ContainsFunc(m.Catalog.Snapshots, func(s Snapshot) bool { return !IsRound(s.Name) && slices.ContainsFunc(s.Tables, named) }),
+	case slices.ContainsFunc(m.Catalog.Snapshots, func(s Snapshot) bool { return !yields(s) && slices.ContainsFunc(s.Tables, named) }),
 		slices.ContainsFunc(m.Catalog.Exports, func(e Export) bool { return e.Ended == "" && !IsRound(e.Snapshot) && e.TableName == name }):
 		return nil
 	case slices.ContainsFunc(m.Catalog.Pins, func(p Pin) bool {

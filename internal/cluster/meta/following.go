@@ -10,6 +10,13 @@ import (
 // MaxNoteBytes bounds what a source's followers keep for each other.
 const MaxNoteBytes = 512 << 10
 
+const (
+	// yieldingHoldsSince is the first version at which a source's hold lets its follower delete a table.
+	yieldingHoldsSince base.Version = 7
+	// RewindsSince is the first at which an [Aim] can take a schedule back.
+	RewindsSince base.Version = 7
+)
+
 // silentAfter is how long a follower may go unheard before its source counts as stopped.
 const silentAfter = 10 * time.Second
 
@@ -74,7 +81,8 @@ type Step struct {
 	TS base.Timestamp `msg:",omitempty"`
 }
 
-// Aim sets the time at which a source must stop for a schedule. The meta leader works that out. It is void unless the schedule still needs one after Last.
+// Aim sets the time at which a source must stop for a schedule. The meta leader works that out. It is void unless the schedule still needs one after Last,
+// or has been taken beyond Next by a time of the source's that has since gone back.
 type Aim struct {
 	Schedule   string
 	Last, Next time.Time
@@ -278,9 +286,36 @@ func (s *Schedule) IsAimed(f *Following) bool {
 
 func (m *Machine) aim(a *Aim) {
 	s, f := m.Catalog.Schedule(a.Schedule), m.SourceOfSchedule(a.Schedule)
-	if f != nil && s.Last.Equal(a.Last) && !s.IsAimed(f) {
+	if f == nil || !s.Last.Equal(a.Last) {
+		return
+	}
+	if m.Format >= RewindsSince && s.IsBeyond(a.Next) && a.Next.After(f.Reached()) {
+		m.rewind(s, a.Next)
+	}
+	if !s.IsAimed(f) {
 		s.Next = new(a.Next)
 		m.changed()
+	}
+}
+
+// IsBeyond reports whether a source's schedule has fired for a time or a later one, or is aimed past it.
+func (s *Schedule) IsBeyond(due time.Time) bool {
+	return s.HasFired() && !s.Last.Before(due) || s.Next != nil && s.Next.After(due)
+}
+
+// rewind ends a schedule's snapshots for a time and the later ones, so that it takes them again.
+func (m *Machine) rewind(s *Schedule, due time.Time) {
+	s.Next = nil
+	if s.Last.Before(due) {
+		return
+	}
+	s.Last = s.Created
+	for _, live := range m.snapshotsOf(s.Name) {
+		if _, at := SplitSnapshotName(live.Name); at.Before(due) {
+			s.Last = at
+		} else {
+			m.endSnapshots(base.EndLease, func(other Snapshot) bool { return other.Name == live.Name })
+		}
 	}
 }
 

@@ -100,7 +100,7 @@ func TestAGrantDoesNotPassToADatabaseOfTheSameTemplate(t *testing.T) {
 func TestAGrantDoesNotPassToAServerThatWasPutBack(t *testing.T) {
 	for name, afterwards := range map[string]string{"with its slot": `SELECT`, "without it": `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots`} {
 		t.Run(name, func(t *testing.T) {
-			s := newStage(t, 1, accounts+people[:strings.Index(people, "CREATE PUBLICATION")]+`ALTER PUBLICATION bank ADD TABLE people`)
+			s := newStage(t, 1, accounts+strings.Replace(people, "CREATE PUBLICATION bank FOR", "ALTER PUBLICATION bank ADD", 1))
 			putBack(s, func(f *process) {
 				s.sql(`ALTER TABLE people ADD note text`)
 				f.catchUp()

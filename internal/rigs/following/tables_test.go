@@ -181,6 +181,29 @@ func TestATableThatCannotBeDeletedStaysTheSources(t *testing.T) {
 	must.Equal(t, "the tables", len(must.Get(s.client.Tables(t.Context()))), 1)
 }
 
+func TestADropLeavesTheLastWholeInstantToTheOtherTables(t *testing.T) {
+	s := newStage(t, 1, people+`;`+documents+`ALTER PUBLICATION bank ADD TABLE docs`)
+	f := s.follow()
+	f.catchUp()
+	whole := s.rowsOf("people")
+	must.Get(s.client.CreateSnapshot(t.Context(), client.SnapshotRequest{Name: "keep", Tables: []string{"docs"}}))
+	s.sql(`ALTER TABLE people ALTER score SET NOT NULL; UPDATE people SET score = 'NaN'`)
+	f.exits(1, "NaN")
+	s.sql(`ALTER PUBLICATION bank DROP TABLE docs`)
+	keepsItsInstant := func() {
+		t.Helper()
+		must.Equal(t, "whether the source is pinned", s.source().Pinned, true)
+		s.mustHave("people", whole)
+	}
+	s.follow("--drop", "docs").exits(1, `"docs" cannot be deleted`)
+	keepsItsInstant()
+	s.ok(s.client.DeleteSnapshot(t.Context(), "keep"))
+	s.follow("--drop", "docs").exits(1, `deleted table "docs"`, "NaN")
+	keepsItsInstant()
+	s.sql(`UPDATE people SET score = 3`)
+	s.follow().matches("people")
+}
+
 func TestAnOrdinaryTableIsReplacedOnlyWithAdopt(t *testing.T) {
 	s := newStage(t, 1, accounts)
 	s.ok(s.client.CreateTable(t.Context(), client.Table{Name: "accounts", PrimaryKey: []string{"id"}, Columns: []client.Column{{Name: "id", Type: "int64"}}}))

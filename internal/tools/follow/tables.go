@@ -141,10 +141,10 @@ func (s *session) ownTables(ctx context.Context) error {
 }
 
 // dropTables deletes tables while they are still the source's, so that none is ever an ordinary one with stale rows.
-// That needs a split without a pin, which only a restart gives. A source that was whole gets its position back, even if a table cannot be deleted.
+// That needs a split. A source that was whole is so again afterwards, even if a table cannot be deleted.
 func (s *session) dropTables(ctx context.Context, names []string) error {
 	before := s.follower.Source()
-	deleting, err := s.giveUpPosition(ctx)
+	deleting, err := s.splitToDelete(ctx)
 	if err != nil {
 		return err
 	}
@@ -155,6 +155,20 @@ func (s *session) dropTables(ctx context.Context, names []string) error {
 		return err
 	}
 	return errors.Join(err, s.follower.Commit(ctx, client.LogPosition{LSN: before.LSN, Time: before.Time}))
+}
+
+// splitToDelete keeps the last whole instant for exports, except in a cluster whose pin of that would forbid the deletion.
+func (s *session) splitToDelete(ctx context.Context) (context.Context, error) {
+	const yieldingPinsSince = 7
+	status, err := s.client.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	source := s.follower.Source()
+	if source.LSN == 0 || status.ClusterVersion < yieldingPinsSince {
+		return s.giveUpPosition(ctx)
+	}
+	return s.follower.Leap(ctx, client.LogPosition{LSN: source.LSN, Time: source.Time})
 }
 
 func (s *session) dropTable(deleting context.Context, name string) error {
