@@ -10,6 +10,7 @@
 
 A continuous backup knows what became of its keys up to its last instant. So with `--at`, each key comes back as the backup last saw it: with that secret, expiry and limits, or not at all. It has only the tables and grants that were the same at both instants.
 A grant that has changed is left out and named, since its later columns may mean others at the earlier instant. So is a grant on a table that was deleted since, because it may have been revoked first.
+That holds for a table that the instant lacks too, since a partner's key may name one before it is created. My first fix passed over such names, and a model-run tester's partner then read a revoked table once it was made again (2 of 2 runs).
 If the mistake that is being undone was the deletion of keys, `--revive-keys` restores them as they were. Every restore that brings keys now says as of when.
 
 **The cost** is two more files read. If the journal's end is damaged, the restore says so, and takes the last keys that it can read.

@@ -92,8 +92,9 @@ func commonRights(then, later client.Key, isRestored func(table string) bool) (t
 	hasWhole := func(table string) bool {
 		return slices.Contains(later.Tables, table) || slices.ContainsFunc(later.Grants, func(g client.Grant) bool { return reflect.DeepEqual(g, client.Grant{Table: table}) })
 	}
-	loses := func(table string) bool {
-		if !isRestored(table) || hasWhole(table) {
+	isMarked := func(table string) bool { return strings.HasSuffix(table, base.DeletedTable("")) }
+	loses := func(table string) bool { // a key may name a table that does not exist yet
+		if isMarked(table) || hasWhole(table) {
 			return false
 		}
 		lost = append(lost, table)
@@ -108,7 +109,7 @@ func commonRights(then, later client.Key, isRestored func(table string) bool) (t
 	case len(later.Tables) == 0:
 		tables = then.Tables
 	case len(then.Tables) == 0:
-		tables = base.MarkDeleted(later.Tables, func(table string) bool { return !isRestored(table) && !strings.HasSuffix(table, base.DeletedTable("")) })
+		tables = base.MarkDeleted(later.Tables, func(table string) bool { return !isRestored(table) && !isMarked(table) })
 	default:
 		tables = base.MarkDeleted(then.Tables, loses)
 	}
