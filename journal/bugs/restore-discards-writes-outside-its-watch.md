@@ -30,11 +30,13 @@ The command first begins a restore without tables, whose answer has a fresh time
 The ranges answer the watch's floor with their latest write, and the beginning is refused if that is later. The table keeps that timestamp, so the next run and the other shards are refused too, until `loads delete` ends the restore. At first I kept it in the load, where it lapsed with the lease.
 Rows that another load swaps in meanwhile can be older than the start, so the start also has the meta group's time, which shows that swap.
 
+A table keeps the restore that made it apart from the last 16 that have begun to replace it. At first one field served for all, so another backup's restore that failed on a damaged file cleared the guard, and the first, run again, discarded a write (2 of 2 runs, by a third tester).
+
 My first draft knew a repeat only by the backup's hash. Without `--at`, a continuous backup has a new one each minute, so the request also names the backup itself.
 
 `load --replace` has no identity by which to know a repeat. After a lost answer it said that loading again was safe. It now names `loads finish`, which swaps at most once.
 
-**What it costs.** One more entry in the meta group's log, and about 100 bytes of catalog for each restored table. Resetting a table that has been written to from the same backup as last time now needs `--discard-writes`. It needs cluster version 7.
+**What it costs.** One more entry in the meta group's log, and about 100 bytes of catalog for each restore that a table remembers. Resetting a table that has been written to from the same backup as last time now needs `--discard-writes`. It needs cluster version 7.
 A run that is killed before its loads have begun leaves no trace, so the next counts from its own start. So does the next after a run that threw its loads away because the cluster was short of disk, and said so.
 
-**The tests** are `whole.TestARestoreDiscardsNothingThatIsDoneWhileItReadsTheBackup`, `whole.TestARestoreWhoseLoadsHaveLapsedDiscardsNoWriteSinceItsFirstShard` and `whole.TestARestoreThatHasFinishedDiscardsNoWriteWhenItIsRunAgain`.
+**The tests** are `whole.TestARestoreDiscardsNothingThatIsDoneWhileItReadsTheBackup`, `whole.TestARestoreWhoseLoadsHaveLapsedDiscardsNoWriteSinceItsFirstShard`, `whole.TestARestoreThatDoesNotFinishLeavesTheGuardsOfOthers` and `whole.TestARestoreThatHasFinishedDiscardsNoWriteWhenItIsRunAgain`.

@@ -110,8 +110,9 @@ type Table struct {
 	Until base.Time `msg:",omitempty"`
 	// Evolution is nil until its columns change.
 	Evolution *Evolution `msg:"Lineage,omitempty"`
-	// Restorer is the last restore that has made it, or begun to replace it.
-	Restorer *Restorer `msg:",omitempty" since:"7"`
+	// Restorer is the restore that has made it, and Replacers are the last ones that have begun to replace it. Neither is changed in place.
+	Restorer  *Restorer  `msg:",omitempty" since:"7"`
+	Replacers []Replacer `msg:",omitempty" since:"7"`
 	// Label is as in [SetLabel].
 	Label string `msg:",omitempty" since:"7"`
 }

@@ -15982,6 +15982,110 @@ func (z Remainders) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Replacer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Restorer"
+	o = append(o, 0x82, 0xa8, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x72)
+	// map header, size 2
+	// string "ID"
+	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, string(z.Restorer.ID))
+	// string "Request"
+	o = append(o, 0xa7, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74)
+	o = msgp.AppendString(o, z.Restorer.Request)
+	// string "Since"
+	o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Replacer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Restorer":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restorer")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Restorer")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "ID":
+					{
+						var zb0003 string
+						zb0003, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Restorer", "ID")
+							return
+						}
+						z.Restorer.ID = RestoreID(zb0003)
+					}
+				case "Request":
+					z.Restorer.Request, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Restorer", "Request")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Restorer")
+						return
+					}
+				}
+			}
+		case "Since":
+			bts, err = z.Since.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Since")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Replacer) Msgsize() (s int) {
+	s = 1 + 9 + 1 + 3 + msgp.StringPrefixSize + len(string(z.Restorer.ID)) + 8 + msgp.StringPrefixSize + len(z.Restorer.Request) + 6 + z.Since.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z RestoreID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendString(o, string(z))
@@ -16079,22 +16183,15 @@ func (z *RestoreStart) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Restorer) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Restorer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 2
 	// string "ID"
-	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = append(o, 0x82, 0xa2, 0x49, 0x44)
 	o = msgp.AppendString(o, string(z.ID))
 	// string "Request"
 	o = append(o, 0xa7, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74)
 	o = msgp.AppendString(o, z.Request)
-	// string "Since"
-	o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
-	o, err = z.Since.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
-	}
 	return
 }
 
@@ -16132,12 +16229,6 @@ func (z *Restorer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Request")
 				return
 			}
-		case "Since":
-			bts, err = z.Since.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Since")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16151,8 +16242,8 @@ func (z *Restorer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Restorer) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 8 + msgp.StringPrefixSize + len(z.Request) + 6 + z.Since.Msgsize()
+func (z Restorer) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(string(z.ID)) + 8 + msgp.StringPrefixSize + len(z.Request)
 	return
 }
 
@@ -20714,8 +20805,8 @@ func (z *Successor) Msgsize() (s int) {
 func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Evolution == nil {
 		zb0001Len--
@@ -20725,9 +20816,13 @@ func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Label == "" {
+	if z.Replacers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Label == "" {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -20795,14 +20890,28 @@ func (z *Table) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Restorer == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				o, err = z.Restorer.MarshalMsg(o)
+				// map header, size 2
+				// string "ID"
+				o = append(o, 0x82, 0xa2, 0x49, 0x44)
+				o = msgp.AppendString(o, string(z.Restorer.ID))
+				// string "Request"
+				o = append(o, 0xa7, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74)
+				o = msgp.AppendString(o, z.Restorer.Request)
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Replacers"
+			o = append(o, 0xa9, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Replacers)))
+			for za0001 := range z.Replacers {
+				o, err = z.Replacers[za0001].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Restorer")
+					err = msgp.WrapError(err, "Replacers", za0001)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Label"
 			o = append(o, 0xa5, 0x4c, 0x61, 0x62, 0x65, 0x6c)
 			o = msgp.AppendString(o, z.Label)
@@ -20893,9 +21002,61 @@ func (z *Table) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Restorer == nil {
 					z.Restorer = new(Restorer)
 				}
-				bts, err = z.Restorer.UnmarshalMsg(bts)
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Restorer")
+					return
+				}
+				for zb0002 > 0 {
+					zb0002--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Restorer")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "ID":
+						{
+							var zb0003 string
+							zb0003, bts, err = msgp.ReadStringBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Restorer", "ID")
+								return
+							}
+							z.Restorer.ID = RestoreID(zb0003)
+						}
+					case "Request":
+						z.Restorer.Request, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Restorer", "Request")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Restorer")
+							return
+						}
+					}
+				}
+			}
+		case "Replacers":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replacers")
+				return
+			}
+			if cap(z.Replacers) >= int(zb0004) {
+				z.Replacers = (z.Replacers)[:zb0004]
+			} else {
+				z.Replacers = make([]Replacer, zb0004)
+			}
+			for za0001 := range z.Replacers {
+				bts, err = z.Replacers[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replacers", za0001)
 					return
 				}
 			}
@@ -20929,7 +21090,11 @@ func (z *Table) Msgsize() (s int) {
 	if z.Restorer == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Restorer.Msgsize()
+		s += 1 + 3 + msgp.StringPrefixSize + len(string(z.Restorer.ID)) + 8 + msgp.StringPrefixSize + len(z.Restorer.Request)
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0001 := range z.Replacers {
+		s += z.Replacers[za0001].Msgsize()
 	}
 	s += 6 + msgp.StringPrefixSize + len(z.Label)
 	return

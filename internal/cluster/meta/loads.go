@@ -177,7 +177,7 @@ func (m *Machine) abandonLoad(id LoadID) Result {
 	if m.hasFinished(id) {
 		return alreadyFinished(id)
 	}
-	m.forgetRestorer(id)
+	m.forgetReplacer(id)
 	m.endLoads(m.goesWith(id))
 	return Result{}
 }

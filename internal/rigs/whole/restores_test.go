@@ -148,3 +148,24 @@ func TestARestoreWhoseLoadsHaveLapsedDiscardsNoWriteSinceItsFirstShard(t *testin
 		b.want(laterRow, b.rows+laterRow)
 	})
 }
+
+func TestARestoreThatDoesNotFinishLeavesTheGuardsOfOthers(t *testing.T) {
+	for name, firstRun := range map[string]client.Shard{"finished": {}, "begun": {I: 1, N: 2}} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, Options{Storage: 1}, func(c *Cluster) {
+				c.Clients.Rest(true)
+				b, other := c.toBackUp(t), new(backedUp)
+				defer b.Client.Close()
+				*other = *b
+				other.Location += "-other"
+				b.must(b.take("", client.Shard{}), other.take("", client.Shard{}), b.restore(ownTables, firstRun))
+				b.writeLater()
+				b.must(other.restore(ownTables, client.Shard{I: 1, N: 2}))
+				c.mustFail("the first restore", b.restore(ownTables, client.Shard{}), "--discard-writes")
+				b.want(laterRow, b.rows+laterRow)
+				b.must(other.restore(ownTables, client.Shard{}))
+				b.want("", b.rows)
+			})
+		})
+	}
+}
