@@ -26,8 +26,14 @@ A table has a label of up to 256 bytes, which a writer can compare and set, and 
 So an interrupted load can be followed only by itself. Changes from Thursday straight to Monday would otherwise leave in place a row of Friday's that Monday has undone.
 Several files may lead on from any instant on their way, since each has whole rows. That keeps a load safe to run again.
 
-**What it costs.** Two changes of the catalog for each load of changes, and one more read of each file to see that its record is of its present bytes. A table that release 0.6 loaded needs `--assume-base` once, and changes without a record need it each time.
+A second model-run tester found three holes in the first version, each in 2 of 2 runs.
 
-**What it does not see.** Other writes to the table, and changes of another slice of the same table between the same instants.
+- `--assume-base` passed over every comparison once one instant was unknown, so a night was skipped. Now whatever is known is compared, and unknown changes are taken to lead forwards in one table and slice.
+- The changes of `region=eu` went into a copy of `region=us`. An instant now has a hash of its conditions. An export's `slice_id` will not do: it differs between a copy and its changes, and with the cluster's secret. Conditions that are spelt differently, such as `n>5` and `n>=6`, count as different.
+- A plain load of Wednesday's copy left Monday's label, so Tuesday's changes undid it. A load that adds rows now clears the label first, unless they are that very copy. Changes with skipped lines leave the table part of the way.
 
-**The tests** are `load.TestChangesApplyOnlyToTheRowsThatTheyLeadFrom`, `api.TestAWriterLabelsItsOwnTables`, and `week.TestLoadAppliesChangesInEveryFormat`, which takes each kind of file from `pull`.
+**What it costs.** One more request for each load that adds rows. Two changes of the catalog for each load of changes, and one more read of each file to see that its record is of its present bytes. A table that release 0.6 loaded needs `--assume-base` once, and changes without a record need it each time.
+
+**What it does not see.** Other writes to the table, and a slice that differs only in its columns, which may rightly change, or in a grant's conditions, which a partner is not shown.
+
+**The tests** are `load.TestChangesApplyOnlyToTheRowsThatTheyLeadFrom`, `load.TestAssumeBaseOverridesNoMismatch`, `load.TestALoadLeavesNoLabelThatItMakesUntrue`, `pull.TestASliceIsNamedByItsConditionsInAnyOrder`, `week.TestLoadAppliesChangesOnlyToTheirOwnSlice`, `api.TestAWriterLabelsItsOwnTables`, and `week.TestLoadAppliesChangesInEveryFormat`, which takes each kind of file from `pull`.

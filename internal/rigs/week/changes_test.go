@@ -35,3 +35,28 @@ func TestLoadAppliesChangesInEveryFormat(t *testing.T) {
 		done
 		tidemark pull follower -o - --format csv | cmp - tuesday.csv`)
 }
+
+func TestLoadAppliesChangesOnlyToTheirOwnSlice(t *testing.T) {
+	r := newRig(t, 1, 100)
+	r.snapshot("monday")
+	r.trade()
+	r.snapshot("tuesday")
+	admin := fmt.Sprintf("export TIDEMARK_URL=%s TIDEMARK_KEY=%s\n", r.cluster.URLs()[0], r.cluster.AdminKey())
+	r.shell(admin + `tidemark tables show accounts --json > definition.json
+		for last in 50 60; do
+			take="tidemark pull accounts --where id<$last"
+			$take --snapshot monday -o $last.csv
+			$take --since monday --snapshot tuesday -o $last-changes.csv
+			$take --since monday --snapshot tuesday -o $last/ --format parquet
+			$take --snapshot tuesday --base $last.csv -o $last-new.csv --changes $last-compared.csv
+		done
+		tidemark pull accounts --since monday --snapshot tuesday -o all.csv
+		for files in -changes.csv -compared.csv '/accounts/*.parquet'; do
+			tidemark load follower 50.csv --definition definition.json --replace
+			for other in 60$files all.csv; do
+				(tidemark load follower $other --changes 2>&1 || true) | grep 'but the table is accounts (slice' > /dev/null
+			done
+			tidemark load follower 50$files --changes
+			tidemark pull follower -o - --format csv | cmp - 50-new.csv
+		done`)
+}

@@ -4,17 +4,27 @@ package load
 // While the changes are being applied, it names that very load, which is then the only one that may follow.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
 )
 
-const assumeBaseAdvice = "if you are sure that they lead from the table's rows, pass --assume-base"
+const (
+	assumeBaseAdvice = "if you are sure that they lead from the table's rows, pass --assume-base"
+	orderAdvice      = "give the files in their order, and leave out none"
+	mismatchAdvice   = "apply the changes that lead on from there first, or load a whole copy with --replace"
+	underWayPrefix   = "part of the way to "
+)
+
+// unknown stands for rows that are not known.
+var unknown base.Instant
 
 var errUnknownStep = errors.New("nothing shows which rows these changes lead from, as when they have come through a pipe, " +
 	"or without the hidden file that pull keeps beside them: " + assumeBaseAdvice)
@@ -32,54 +42,89 @@ func chainOf(files []File) (c chain, _ error) {
 		if len(parts) < first.Parts {
 			return nil, fmt.Errorf("the changes up to %s have %d parts, and %d are given: give all of them together", first.To, first.Parts, len(parts))
 		}
-		if c == nil {
-			c = chain{first.From}
-		} else if first.From == (base.Instant{}) {
+		switch last := c.last(); {
+		case c != nil && last == first.From:
+		case last == unknown || first.From == unknown:
 			c = append(c, first.From)
-		} else if last := c.last(); last != first.From && last != (base.Instant{}) {
-			return nil, fmt.Errorf("%s leads from %s, and the file before it to %s: give the files in their order, and leave out none", first.Name, first.From, last)
+		default:
+			return nil, fmt.Errorf("%s leads from %s, and the file before it to %s: %s", first.Name, first.From, last, orderAdvice)
 		}
 		c = append(c, first.To)
 	}
-	return c, nil
+	return c, c.checkGaps()
 }
 
-func (c chain) last() base.Instant { return c[len(c)-1] }
+// checkGaps takes changes whose instants are not known to lead forwards, in one table and slice.
+func (c chain) checkGaps() error {
+	for i := 1; i < len(c); i++ {
+		before, after := c[i-1], c[i:].firstKnown()
+		if c[i] == unknown && before != unknown && after != unknown && !after.MayFollow(before.String()) {
+			return fmt.Errorf("the files have %s after %s: %s", after, before, orderAdvice)
+		}
+	}
+	return nil
+}
+
+func (c chain) firstKnown() base.Instant { return cmp.Or(c...) }
+
+func (c chain) last() base.Instant {
+	if len(c) == 0 {
+		return unknown
+	}
+	return c[len(c)-1]
+}
 
 // underWay returns the label of a table that has only some of the changes.
 func (c chain) underWay() string {
 	sum := sha256.Sum256(fmt.Append(nil, []base.Instant(c)))
-	return fmt.Sprintf("part of the way to %s (load %x)", c.last(), sum[:8])
+	return fmt.Sprintf("%s%s (load %x)", underWayPrefix, c.last(), sum[:8])
 }
 
 // admits returns why the changes do not lead from the rows of a table with some label, or nil.
 func (c chain) admits(label string, assumeBase bool) error {
-	isKnown := !slices.Contains(c, base.Instant{})
+	mismatch := c.mismatch(label)
 	switch {
-	case assumeBase && (!isKnown || label == ""):
-		return nil
-	case !isKnown:
+	case mismatch != nil || assumeBase:
+		return mismatch
+	case slices.Contains(c, unknown):
 		return errUnknownStep
 	case label == "":
 		return fmt.Errorf("the changes lead from %s, and nothing shows that the table has those rows: load that copy with --replace, or, %s once", c[0], assumeBaseAdvice)
-	case label == c.underWay() || slices.ContainsFunc(c, func(i base.Instant) bool { return i.String() == label }):
-		return nil
 	}
-	return fmt.Errorf("the changes lead from %s, but the table is %s: apply the changes that lead on from there first, or load a whole copy with --replace", c[0], label)
+	return nil
+}
+
+// mismatch returns an error if what is known of the chain contradicts a label.
+func (c chain) mismatch(label string) error {
+	switch known := c.firstKnown(); {
+	case label == "" || label == c.underWay() || slices.ContainsFunc(c, func(i base.Instant) bool { return i.String() == label }):
+		return nil
+	case c[0] != unknown:
+		return fmt.Errorf("the changes lead from %s, but the table is %s: %s", c[0], label, mismatchAdvice)
+	case strings.HasPrefix(label, underWayPrefix):
+		return fmt.Errorf("the table is %s: run that load again first, or load a whole copy with --replace", label)
+	case known != unknown && !known.MayFollow(label):
+		return fmt.Errorf("the changes lead to %s, but the table is %s: %s", known, label, mismatchAdvice)
+	}
+	return nil
 }
 
 // labelling is a load's part in its table's label.
 type labelling struct {
-	chain chain // nil if the load leaves the label alone
-	label string
+	chain  chain // nil if the load gives the table no label
+	label  string
+	copyOf base.Instant // of a load that is one whole copy
 }
 
 // planLabel refuses changes that are out of turn. A whole copy gives its label to a table that is to have no other rows.
 func (j *job) planLabel(ctx context.Context, table string, files []File) error {
 	c, err := chainOf(files)
 	if !j.opts.Changes {
-		isCopy := len(files) == 1 && c[0] == base.NoRows && j.opts.SkipLines+j.opts.SkipFooter == 0
-		if isCopy && (j.makesWhole() || IsEmpty(ctx, j.cluster, table)) {
+		if len(files) != 1 || c[0] != base.NoRows || j.skipsLines() {
+			return nil
+		}
+		j.labelling.copyOf = c.last()
+		if j.makesWhole() || IsEmpty(ctx, j.cluster, table) {
 			j.labelling.chain = c
 		}
 		return nil
@@ -88,7 +133,7 @@ func (j *job) planLabel(ctx context.Context, table string, files []File) error {
 	}
 	label, err := j.cluster.Label(ctx, table)
 	if err == nil {
-		j.labelling = labelling{c, label}
+		j.labelling = labelling{chain: c, label: label}
 	} else if !hasNoLabels(err) {
 		return err
 	}
@@ -98,9 +143,28 @@ func (j *job) planLabel(ctx context.Context, table string, files []File) error {
 	return c.admits(label, j.opts.AssumeBase)
 }
 
+func (j *job) skipsLines() bool { return j.opts.SkipLines+j.opts.SkipFooter > 0 }
+
 // hasNoLabels tells the answers of a cluster before version 7.
 func hasNoLabels(err error) bool {
 	return client.CodeOf(err) == client.BadRequest || client.CodeOf(err) == client.NotFound
+}
+
+// addRows is [job.write] for other rows than changes. The table first loses its label, unless they are the very copy that this names.
+func (j *job) addRows(ctx context.Context, table string) error {
+	label, err := j.cluster.Label(ctx, table)
+	if err != nil && !hasNoLabels(err) {
+		return err
+	}
+	if label != "" && label != j.labelling.copyOf.String() {
+		j.labelling.label = label
+		err = j.relabel(ctx, table, "")
+		if err != nil {
+			return err
+		}
+		j.report.Notes = append(j.report.Notes, fmt.Sprintf("with these rows, the table no longer counts as %s", label))
+	}
+	return j.write(ctx, table)
 }
 
 // applyChanges is [job.write] for changes.
@@ -114,6 +178,9 @@ func (j *job) applyChanges(ctx context.Context, table string) error {
 	}
 	if err := j.write(ctx, table); err != nil {
 		return err
+	}
+	if j.skipsLines() && c.last() != unknown { // the table lacks some of the changes
+		return nil
 	}
 	return j.relabel(ctx, table, c.last().String())
 }

@@ -127,3 +127,68 @@ func TestChangesApplyOnlyToTheRowsThatTheyLeadFrom(t *testing.T) {
 	must.Do(apply(assumed, step(7, 8)), apply(checked, step(8, 9)))
 	wantNight(9)
 }
+
+func ledgerAt(n int) base.Instant {
+	if n == 0 {
+		return unknown
+	}
+	return base.Instant{Table: "ledger", TS: base.Timestamp(n)}
+}
+
+func TestAssumeBaseOverridesNoMismatch(t *testing.T) {
+	const interrupted = "part of the way to ledger at 3 (load 00)"
+	for _, c := range []struct {
+		label string
+		steps [][2]int // zero is not known
+		want  string
+	}{
+		{"ledger at 1", [][2]int{{1, 2}, {0, 0}}, ""},
+		{"ledger at 1", [][2]int{{0, 0}, {2, 3}}, ""},
+		{"ledger at 2", [][2]int{{0, 0}, {2, 3}}, ""},
+		{"ledger at 3", [][2]int{{0, 3}}, ""},
+		{"ledger at 9", [][2]int{{0, 10}}, ""},
+		{"ledger at 1", [][2]int{{2, 3}, {0, 0}}, "lead from ledger at 2"},
+		{"ledger at 3", [][2]int{{0, 2}}, "lead to ledger at 2"},
+		{"payable at 1", [][2]int{{0, 2}}, "the table is payable"},
+		{"ledger (slice 00) at 1", [][2]int{{0, 2}}, "the table is ledger (slice"},
+		{interrupted, [][2]int{{0, 0}}, "run that load again"},
+		{interrupted, [][2]int{{0, 4}}, "run that load again"},
+		{"", [][2]int{{2, 3}, {0, 0}, {1, 2}}, "in their order"},
+		{"", [][2]int{{2, 3}, {0, 2}}, "in their order"},
+	} {
+		var files []File
+		for _, s := range c.steps {
+			step := base.Step{From: ledgerAt(s[0]), To: ledgerAt(s[1])}
+			files = append(files, File{"a file", file(t, "_op,id\ndelete,3\n"), base.Provenance{Step: step}})
+		}
+		cluster := clusterToChange(t)
+		cluster.label = c.label
+		_, err := Load(t.Context(), cluster, "t", Options{Changes: true, AssumeBase: true}, files...)
+		if c.want == "" {
+			must.Do(err)
+		} else {
+			wantError(t, err, c.want, "Nothing was loaded")
+		}
+	}
+}
+
+func TestALoadLeavesNoLabelThatItMakesUntrue(t *testing.T) {
+	c := newCluster("*id int64", "n int64")
+	load := func(opts Options, text string, from, to base.Instant) error {
+		_, err := Load(t.Context(), c, "t", opts, File{"a file", file(t, text), base.Provenance{Step: base.Step{From: from, To: to}}})
+		return err
+	}
+	for range 2 {
+		must.Do(load(Options{}, "id,n\n1,1\n", base.NoRows, ledgerAt(1)))
+		must.Equal(t, "the label of a copy", c.label, "ledger at 1")
+	}
+	const changes = "_op,id,n\nupsert,1,2\nupsert,2,2\n"
+	must.Do(load(Options{Changes: true, SkipFooter: 1}, changes, ledgerAt(1), ledgerAt(2)))
+	wantError(t, load(Options{Changes: true}, changes, ledgerAt(2), ledgerAt(3)), "part of the way to ledger at 2")
+	must.Do(load(Options{Changes: true}, changes, ledgerAt(1), ledgerAt(2)), load(Options{DryRun: true}, "id,n\n1,4\n", unknown, unknown))
+	must.Equal(t, "the label after all the changes", c.label, "ledger at 2")
+
+	c.beforeCommit = func([]client.Op) error { return errWriter }
+	wantError(t, load(Options{}, "id,n\n1,4\n", base.NoRows, ledgerAt(4)), "may not")
+	must.Equal(t, "the label once other rows may have come", c.label, "")
+}

@@ -100,14 +100,14 @@ func (j *job) writeWhole(ctx context.Context, table string) error {
 	if def, failed := j.cluster.Table(ctx, table); failed != nil || !reflect.DeepEqual(def, j.parts[0].reading.table.Definition()) {
 		return fmt.Errorf("table %q has been created meanwhile, and not as this input would have it: load it again, to add to that table", table)
 	}
-	j.missing, j.labelling = false, labelling{}
+	j.missing, j.labelling.chain = false, nil
 	j.opts.everyColumn = j.mayErase(ctx, j.report.Table)
 	if j.skimmed || j.opts.everyColumn {
 		if err := j.prepare(ctx, table, j.report.Table); err != nil {
 			return err
 		}
 	}
-	return j.write(ctx, table)
+	return j.addRows(ctx, table)
 }
 
 func (j *job) writeHidden(ctx context.Context, table string) error {

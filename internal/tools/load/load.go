@@ -237,7 +237,7 @@ func (j *job) run(ctx context.Context, table string, files []File) error {
 	case j.makesWhole():
 		err = j.writeWhole(ctx, table)
 	default:
-		err = j.write(ctx, table)
+		err = j.addRows(ctx, table)
 	}
 	if err == nil {
 		j.labelCopy(ctx, table)

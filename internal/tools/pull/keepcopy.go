@@ -34,7 +34,7 @@ func (r *run) recordFor(file finished) *changesRecord {
 		return nil
 	}
 	e := r.state.Export
-	return &changesRecord{Content: file.Content, Step: stepOf(e.Table, e.SinceTS, e.SnapshotTS)}
+	return &changesRecord{Content: file.Content, Step: stepOf(e.Table, e.Where, e.SinceTS, e.SnapshotTS)}
 }
 
 // store writes a target's record, or removes it if c is nil. changes is where those are now. It is a step of a plan, so one that is cut short is written again.

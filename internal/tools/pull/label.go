@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/base"
 )
 
 // A copy's text names its columns, but not its primary key. That is in an extended attribute, which follows the file when it is renamed.
@@ -19,14 +20,19 @@ type copyLabel struct {
 	PrimaryKey []string    `json:"primary_key"`
 	// SnapshotTS lets the cluster tell the changes since this copy from its history. Release 0.5 wrote none.
 	SnapshotTS client.Timestamp `json:"snapshot_ts,string,omitempty"`
-	// Table is empty in the labels of release 0.6 and before.
+	// Table and Slice are as in [base.Instant], and empty in the labels of release 0.6 and before.
 	Table string `json:"table,omitempty"`
+	Slice string `json:"slice,omitempty"`
+}
+
+func (l copyLabel) instant() base.Instant {
+	return base.Instant{Table: l.Table, Slice: l.Slice, TS: l.SnapshotTS}
 }
 
 // label marks the run's part file, if that is a copy and its file system allows it.
 func (r *run) label(file finished) {
 	if e := r.state.Export; e != nil && e.Schema != nil && e.Since == "" {
-		if text, err := json.Marshal(copyLabel{file.Content, e.Schema.PrimaryKey, e.SnapshotTS, e.Table}); err == nil {
+		if text, err := json.Marshal(copyLabel{file.Content, e.Schema.PrimaryKey, e.SnapshotTS, e.Table, sliceOf(e.Where)}); err == nil {
 			_ = unix.Setxattr(r.paths.part, labelXattr, text, 0)
 		}
 	}

@@ -65,6 +65,7 @@ type listing struct {
 	Table, Since string
 	File, SHA256 string
 	Parts        []client.ManifestPart
+	Where        []client.Condition
 	SnapshotTS   client.Timestamp `json:"snapshot_ts,string"`
 	SinceTS      client.Timestamp `json:"since_ts,string"`
 }

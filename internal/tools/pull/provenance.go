@@ -3,30 +3,63 @@ package pull
 // An export's bytes name no instant. So load learns those from what pull keeps beside the bytes: a copy's label, a record of changes, or a manifest of parts.
 
 import (
-	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/quarrytide/tidemark/client"
 	"github.com/quarrytide/tidemark/internal/base"
+	"github.com/quarrytide/tidemark/internal/format/schema"
 )
 
 // changesXattr repeats a [changesRecord], and follows the file when it is renamed.
 const changesXattr = "user.tidemark.changes"
 
-func stepOf(table string, from, to client.Timestamp) base.Step {
-	return base.Step{From: base.Instant{Table: table, TS: from}, To: base.Instant{Table: table, TS: to}}
+func stepOf(table string, where []client.Condition, from, to client.Timestamp) base.Step {
+	slice := sliceOf(where)
+	return base.Step{From: base.Instant{Table: table, Slice: slice, TS: from}, To: base.Instant{Table: table, Slice: slice, TS: to}}
+}
+
+// sliceOf returns a [base.Instant.Slice]. The order of the conditions, and of the values in a list, makes no difference.
+// An export's slice_id will not do, since it differs between a copy and its changes, and changes with the cluster's secret.
+func sliceOf(where []client.Condition) string {
+	if len(where) == 0 {
+		return ""
+	}
+	var conditions []string
+	for _, c := range where {
+		var list []json.RawMessage
+		if c.Op != schema.In || json.Unmarshal(c.Value, &list) != nil {
+			list = []json.RawMessage{c.Value}
+		}
+		var values []string
+		for _, value := range list {
+			text, _ := json.Marshal(value) // it has been decoded before; this undoes a manifest's indents and escapes
+			values = append(values, string(text))
+		}
+		slices.Sort(values)
+		conditions = append(conditions, fmt.Sprintf("%q %q %q", c.Column, c.Op, values))
+	}
+	slices.Sort(conditions)
+	sum := sha256.Sum256([]byte(strings.Join(conditions, "\n")))
+	return hex.EncodeToString(sum[:8])
 }
 
 // stepFromBase returns the step of the changes that a run tells from its base.
 func (r *run) stepFromBase(ctx context.Context) base.Step {
 	e := r.state.Export
-	step := base.Step{To: base.Instant{Table: e.Table, TS: e.SnapshotTS}}
+	step := base.Step{To: base.Instant{Table: e.Table, Slice: sliceOf(e.Where), TS: e.SnapshotTS}}
 	if label, current := currentLabel(ctx, r.Base); current {
-		step.From = base.Instant{Table: cmp.Or(label.Table, e.Table), TS: label.SnapshotTS}
+		if label.Table == "" {
+			label.Table, label.Slice = step.To.Table, step.To.Slice
+		}
+		step.From = label.instant()
 	} else if info, err := os.Stat(r.Base); err == nil && info.Size() == 0 {
 		step.From = base.NoRows
 	}
@@ -49,7 +82,7 @@ func CopyProvenance(ctx context.Context, path string) base.Provenance {
 	if !current || label.Table == "" {
 		return base.Provenance{}
 	}
-	return base.Provenance{Step: base.Step{From: base.NoRows, To: base.Instant{Table: label.Table, TS: label.SnapshotTS}}}
+	return base.Provenance{Step: base.Step{From: base.NoRows, To: label.instant()}}
 }
 
 // ChangesProvenance returns what is known of a file of changes. A record that cannot be read proves nothing.
@@ -77,7 +110,7 @@ func partProvenance(ctx context.Context, path string) base.Provenance {
 	for _, listed := range (partsFolder{path: filepath.Dir(path)}).listings() {
 		i := slices.IndexFunc(listed.Parts, func(p client.ManifestPart) bool { return p.Name == filepath.Base(path) })
 		if i >= 0 && listed.SinceTS != 0 && checkSHA256(ctx, path, listed.Parts[i].SHA256) == nil {
-			return base.Provenance{Step: stepOf(listed.Table, listed.SinceTS, listed.SnapshotTS), Part: i, Parts: len(listed.Parts)}
+			return base.Provenance{Step: stepOf(listed.Table, listed.Where, listed.SinceTS, listed.SnapshotTS), Part: i, Parts: len(listed.Parts)}
 		}
 	}
 	return base.Provenance{}
