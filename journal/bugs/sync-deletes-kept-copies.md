@@ -31,6 +31,8 @@ The memo now has the number. Release 0.6 wrote none, and a memo can be lost.
 | Remove nothing until `--keep` is given | Every default job of 0.6 would fill its disk. |
 | **Take the default if there are at most two copies, and otherwise remove nothing and say so** | Built. |
 
+At first the number was remembered as soon as a run began. A model-run tester's `--keep 1` failed on a mistyped table, and the next run pruned to one copy (seen once). Now only a number that can cost no copy is remembered so early.
+
 **What is left.** A target of 0.6 that has just two nights of a longer `--keep` looks like a default job's. If its very next run lacks the flag, the first night goes.
 
 **Cost.** One more write of the memo when the number changes.

@@ -22,6 +22,7 @@ func testKeep(r *rig, location string, copies func() int, forget func()) {
 	forget()
 	must.Equal(r.t, "what a default job says", night(2), "")
 	night(3, "--keep", "4")
+	r.sync(6, location, "mistyped", "--keep", "1")
 	night(4)
 	must.Equal(r.t, "what a run without the flag says", night(4), "")
 	forget()
