@@ -231,3 +231,12 @@ func TestABackupThatLacksASourceIsNoSuccess(t *testing.T) {
 	r.reading("restore", "b").ends(1, "--at "+backup.FormatTime(whole))
 	r.reading("verify", "b").ends(0, `key "acme" lacks its grant`)
 }
+
+func TestABackupThatHasAlwaysLackedASourceHasCoveredNothing(t *testing.T) {
+	r := inAFolder(t)
+	r.fill("own", 1, 1)
+	r.fill("followed", 0, 0)
+	must.Get(r.admin.Follow(t.Context(), client.SourceRequest{Name: "bank", Tables: []string{"followed"}, Adopt: true}))
+	must.Equal(t, "what a round lacks", r.continuously("b").covers().MissingSources, []string{"bank"})
+	must.Equal(t, "what the cluster counts as covered", must.Get(r.admin.Backups(t.Context())).Backups[0].CoveredAt, time.Time{})
+}

@@ -97,7 +97,7 @@ func TestEveryFormGivesTheCleanTable(t *testing.T) {
 		"German, reordered": {text: "sep=;\nmemo;open;booked_at;amount;id\n" +
 			`Müller, "café";yes;31.01.2027 09:30;1.234,50;1` + "\n;NO;03.02.2027;20-;2\n"},
 		"all quoted": {text: `"id","amount","booked_at","open","memo"` + "\n" +
-			`"1","1234.50","` + day1 + `","true","Müller, ""café"""` + "\n" + `"2","-20.00","` + day2 + `","false",""` + "\n", opts: Options{Null: `""`}},
+			`"1","1234.50","` + day1 + `","true","Müller, ""café"""` + "\n" + `"2","-20.00","` + day2 + `","false",""`, opts: Options{Null: `""`, AssumeWhole: true}},
 		"loose JSON": {text: `{"ID":"1","amount":1234.5,"bookedAt":"2027-01-31 09:30:00","open":true,"memo":"M\u00fcller, \"café\""}` + "\r\n \r\n" +
 			`{"open":false,"id":2.0,"amount":"-20","booked_at":"2027-02-03"}`},
 	}
@@ -190,10 +190,13 @@ func TestEmptyQuotesAreNullOnlyIfTheUserSaysSo(t *testing.T) {
 		{quoted, Options{KeepEmpty: true}, "1,\"\",\"\"\n"},
 		{quoted + "2,,b", Options{Null: `""`}, "1,,\"\"\n2,,b\n"},
 	} {
-		cluster := newTable()
-		must.Get(loadOne(t.Context(), cluster, file(t, c.text+"\n"), c.opts))
-		if got := cluster.export(base.CSV); got != "id,memo,name\n"+c.want {
-			t.Errorf("%q gives %q", c.text, got)
+		for _, end := range []string{"\n", ""} {
+			cluster := newTable()
+			c.opts.AssumeWhole = end == ""
+			must.Get(loadOne(t.Context(), cluster, file(t, c.text+end), c.opts))
+			if got := cluster.export(base.CSV); got != "id,memo,name\n"+c.want {
+				t.Errorf("%q gives %q", c.text+end, got)
+			}
 		}
 	}
 	_, err := loadOne(t.Context(), newTable(), file(t, quoted), Options{})

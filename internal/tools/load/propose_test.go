@@ -59,7 +59,7 @@ func TestCreateProposesTypesThatLoseNothing(t *testing.T) {
 		{"id,a,b,c,d\n1,12,5,5,true\n2, 12, ,\"\", true\n", byID, "id int64, a string, b string, c string, d string", "1,12,5,5,true\n2, 12, ,\"\", true\n"},
 		{"id,n\n1,  7\n2, 12\n3,120\n", byID, "id int64, n int64", "1,7\n2,12\n3,120\n"},
 		{"id,slot,at\n1,2027-01-31 09:30-10:30,2027-01-31 09:30:00-05:00\n", byID, "id int64, slot string, at timestamp", "1,2027-01-31 09:30-10:30,2027-01-31T14:30:00.000000Z\n"},
-		{`"id","memo","n"` + "\n" + `"1","","5"` + "\n" + `"2","x",""` + "\n", byID, "id int64, memo string, n int64?", "1,\"\",5\n2,x,\n"},
+		{`"id","memo","n"` + "\n" + `"1","","5"` + "\n" + `"2","x",""`, byIDWith(func(o *Options) { o.AssumeWhole = true }), "id int64, memo string, n int64?", "1,\"\",5\n2,x,\n"},
 		{"id,memo,n\n1,\"\",5\n2,x,\"\"\n", byIDWith(func(o *Options) { o.Null = `""` }), "id int64, memo string?, n int64?", "1,,5\n2,x,\n"},
 		{"\"net\namount\",id\r\n2.50,1\r\n", byID, "net amount decimal(2), id int64", "2.50,1\n"},
 		{"id,n\na,1\nb,2\nc,3\n", byID, "id string, n int64", "a,1\nb,2\nc,3\n"},
