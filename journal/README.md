@@ -50,6 +50,7 @@ Some entries keep words that the code and the manual no longer use.
 | [names](names.md) | One name for each thing, and what stays for old programs | |
 | [intermittent-tests](intermittent-tests.md) | Finding tests that fail only on a busy machine, and their causes | |
 | [fault-runs](fault-runs.md) | Long runs of the fault suite, and one-off checks | |
+| [regular-data](regular-data.md) | Regular data in the fault suite and the bench, and the two bugs that it finds in release 0.6 | |
 | [last-record](last-record.md) | The last recorded check of this release, and what it left unchecked | |
 | [versus-postgresql](versus-postgresql.md) | One node beside PostgreSQL | Its figures were taken with the worker. [one-machine](one-machine.md) has later ones. |
 | [one-machine](one-machine.md) | Nights on a single machine | |

@@ -16,6 +16,9 @@ var regularFlags = []string{"--split-bytes", "256MiB", "--memory-bytes", "32MiB"
 // A regular run begins with so many rounds of tasks, and then so many batches of entries, which make about 70 flushes of a store.
 const firstRounds, firstBatches = 7, 480
 
+// fillLimit is how long those may take after the last fault.
+const fillLimit = 3 * healLimit
+
 // keepRegular takes the place of all usual clients, whose random writes would break its patterns. It calls filled after its first rounds and batches, or a failure.
 //
 // Those come one after the other. On a busy machine an export node keeps no standing copy up while there is any export,

@@ -137,6 +137,7 @@ func (w *workload) run(ctx context.Context, during func()) error {
 	running := w.start(busy, clients)
 	during()
 	if w.regular {
+		deadline.Reset(fillLimit)
 		<-filling.Done()
 	}
 	stop()
