@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
@@ -21,6 +23,8 @@ const (
 	// anyDelay is the longest that a request may allow a snapshot to be late.
 	anyDelay = 10 * 365 * 24 * time.Hour
 )
+
+var errOtherBytes = errors.New("its bytes would differ")
 
 // A Renewal returns an active export with the same bytes as one that has ended for some cause. That export is then its maker's to end.
 type Renewal func(ctx context.Context, ended Export, cause error) (Export, error)
@@ -54,39 +58,89 @@ func (p *Patience) Allows(err error) bool {
 	return p.fruitless <= leastRenewals || ranOut && time.Since(p.since) < p.retryFor
 }
 
-// SameBytes reports whether two exports, both described while they were active, are one file. A snapshot's name can be used again,
+// SameBytes reports whether two exports, both described while they were active, show by themselves that they are one file. A snapshot's name can be used again,
 // and a key's grant can change, so the same request does not prove that. Nor does the same checksum, which two slices of regular rows often have.
+// [Client.Continues] can prove it of more.
 func (e Export) SameBytes(other Export) bool {
+	return e.SliceID != "" && e.SliceID == other.SliceID && e.resembles(other)
+}
+
+// resembles reports whether two exports have the same instant, form and totals.
+func (e Export) resembles(other Export) bool {
 	file := func(e Export) []any {
-		return []any{e.Table, e.Format, e.Encoder, e.SnapshotTS, e.SinceTS, e.SliceID, e.Rows, e.Bytes, e.Parts, e.Checksum, e.Schema}
+		return []any{e.Table, e.Format, e.Encoder, e.SnapshotTS, e.SinceTS, e.Rows, e.Bytes, e.Parts, e.Checksum, e.Schema}
 	}
-	return e.SliceID != "" && reflect.DeepEqual(file(e), file(other))
+	return reflect.DeepEqual(file(e), file(other))
+}
+
+// sameConditions compares them as JSON, whose escapes may have changed in an export that was stored.
+func sameConditions(a, b []Condition) bool {
+	x, errX := json.Marshal(a)
+	y, errY := json.Marshal(b)
+	return errX == nil && errY == nil && bytes.Equal(x, y)
+}
+
+// Continues reports whether an export that the client has made is the same file as an earlier one. Both were described while they were active.
+// It is if they have [Export.SameBytes], or if one key has asked for the same rows and columns, and has not changed in between.
+// The latter needs no SliceID, which changes with the cluster's secret, and which nodes up to release 0.6 leave out.
+func (c *Client) Continues(ctx context.Context, earlier, next Export) (bool, error) {
+	if earlier.SameBytes(next) {
+		return true, nil
+	}
+	if !earlier.resembles(next) || earlier.Owner != next.Owner || earlier.KeyRevision != next.KeyRevision || !sameConditions(earlier.Where, next.Where) {
+		return false, nil
+	}
+	// A key that was deleted and made again may have the same name and revision. But only a partner has a grant, and it sees no other key's exports.
+	_, err := c.Export(ctx, earlier.ID)
+	if CodeOf(err) == ExportNotFound {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // RenewalOf returns the [Renewal] for the exports of a request. It asks for the same snapshot, even if the request names a schedule that has moved on.
 // If that has gone, or gives other bytes now, it fails with the cause for which the export ended.
-func (c *Client) RenewalOf(req ExportRequest) Renewal {
-	return func(ctx context.Context, ended Export, cause error) (Export, error) {
-		req.Snapshot, req.Since, req.Wait = ended.Snapshot, ended.Since, 0
-		next, err := c.createOwnExport(ctx, req)
-		if CodeOf(err) == SnapshotLate { // the first export accepted that
-			req.MaxLateSeconds = new(anyDelay.Seconds())
-			next, err = c.createOwnExport(ctx, req)
+func (c *Client) RenewalOf(req ExportRequest) Renewal { return c.renewalOfAny(req) }
+
+// renewalOfAny tries each request in turn, for as long as they give other bytes.
+func (c *Client) renewalOfAny(reqs ...ExportRequest) Renewal {
+	return func(ctx context.Context, ended Export, cause error) (next Export, err error) {
+		for _, req := range reqs {
+			next, err = c.successor(ctx, ended, req)
+			if err == nil {
+				return next, nil
+			}
+			c.abandon(ctx, next)
+			if !errors.Is(err, errOtherBytes) {
+				break
+			}
 		}
-		if err == nil && next.State != "active" {
-			err = base.Expired(base.EndReason(next.Reason))
-		} else if err == nil && !ended.SameBytes(next) {
-			err = errors.New("its bytes would differ")
-		}
-		if err == nil {
-			return next, nil
-		}
-		c.abandon(ctx, next)
 		if ctx.Err() != nil {
 			return Export{}, err
 		}
 		return Export{}, fmt.Errorf("%w, and no new export can take its place: %s", cause, err.Error())
 	}
+}
+
+// successor makes an active export with the same bytes as one that has ended. With an error it may return one that must be deleted.
+func (c *Client) successor(ctx context.Context, ended Export, req ExportRequest) (Export, error) {
+	req.Snapshot, req.Since, req.Wait = ended.Snapshot, ended.Since, 0
+	next, err := c.createOwnExport(ctx, req)
+	if CodeOf(err) == SnapshotLate { // the first export accepted that
+		req.MaxLateSeconds = new(anyDelay.Seconds())
+		next, err = c.createOwnExport(ctx, req)
+	}
+	if err != nil {
+		return next, err
+	}
+	if next.State != "active" {
+		return next, base.Expired(base.EndReason(next.Reason))
+	}
+	continues, err := c.Continues(ctx, ended, next)
+	if err == nil && !continues {
+		err = errOtherBytes
+	}
+	return next, err
 }
 
 // createOwnExport is [Client.CreateExport] for an export that no caller could find and delete. So it waits a little for the id even once ctx has ended.
@@ -105,15 +159,17 @@ func (c *Client) createOwnExport(ctx context.Context, req ExportRequest) (Export
 	return c.AwaitExport(ctx, export, nil)
 }
 
-// request returns a request for the export's bytes, with the default limits.
-func (e Export) request() ExportRequest {
-	req := ExportRequest{Table: e.Table, Format: e.Format, Where: e.Where}
-	if e.Schema != nil {
-		for _, column := range e.Schema.Columns {
-			req.Columns = append(req.Columns, column.Name)
-		}
+// requests returns those that may have made the export, with the default limits. Its SliceID can depend on whether its columns were named, which it does not show.
+func (e Export) requests() []ExportRequest {
+	plain := ExportRequest{Table: e.Table, Format: e.Format, Where: e.Where}
+	if e.Schema == nil {
+		return []ExportRequest{plain}
 	}
-	return req
+	named := plain
+	for _, column := range e.Schema.Columns {
+		named.Columns = append(named.Columns, column.Name)
+	}
+	return []ExportRequest{named, plain}
 }
 
 func (c *Client) abandon(ctx context.Context, e Export) {
@@ -150,7 +206,7 @@ func (c *Client) renewing(ctx context.Context, export Export, renew Renewal, dow
 			export, err = renew(ctx, last.export, last.err)
 		} else {
 			c.abandon(ctx, own)
-			own, err = c.RenewalOf(last.export.request())(ctx, last.export, last.err)
+			own, err = c.renewalOfAny(last.export.requests()...)(ctx, last.export, last.err)
 			export = own
 		}
 		if err != nil {

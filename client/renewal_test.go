@@ -37,6 +37,34 @@ func TestEqualTotalsDoNotMakeTwoExportsOneFile(t *testing.T) {
 	must.Equal(t, "slices that no node has named", of("").SameBytes(of("")), false)
 }
 
+func TestAnUnchangedKeyProvesOneFileWithoutASliceID(t *testing.T) {
+	fakecluster.Simulate(t, func(t *testing.T) {
+		c := fakecluster.New(t, 1).Client(t, client.Config{})
+		where := func(value string) []client.Condition {
+			return []client.Condition{{Column: "memo", Op: "=", Value: []byte(value)}}
+		}
+		next := must.Get(c.CreateExport(t.Context(), client.ExportRequest{Table: "ledger", Format: "ndjson"}))
+		next.SliceID, next.Where = "", where(`"<"`)
+		for name, test := range map[string]struct {
+			change func(earlier *client.Export)
+			want   bool
+		}{
+			"no slice ids":        {func(*client.Export) {}, true},
+			"one slice id":        {func(e *client.Export) { e.SliceID = "a" }, true},
+			"other escapes":       {func(e *client.Export) { e.Where = where(`"\u003c"`) }, true},
+			"other conditions":    {func(e *client.Export) { e.Where = where(`">"`) }, false},
+			"another instant":     {func(e *client.Export) { e.SnapshotTS++ }, false},
+			"another owner":       {func(e *client.Export) { e.Owner = "other" }, false},
+			"another revision":    {func(e *client.Export) { e.KeyRevision++ }, false},
+			"a namesake's export": {func(e *client.Export) { e.ID = "unseen" }, false},
+		} {
+			earlier := next
+			test.change(&earlier)
+			must.Equal(t, name, must.Get(c.Continues(t.Context(), earlier, next)), test.want)
+		}
+	})
+}
+
 func TestARenewalThatIsCancelledLeavesNoExport(t *testing.T) {
 	for _, when := range []string{"before the request", "before the answer", "while the cluster is silent"} {
 		fakecluster.Simulate(t, func(t *testing.T) {

@@ -184,6 +184,51 @@ func TestTheClientGoesOnUnderANewExportUnlessItsOwnWasDeleted(t *testing.T) {
 	})
 }
 
+// The grant has hidden conditions, so an export that names its columns has another slice id than one that does not.
+func TestAPartnersDownloadGoesOnForAsLongAsItsGrantIsTheSame(t *testing.T) {
+	f, _ := newNightFixture(t)
+	ctx := t.Context()
+	acme := client.Key{Name: "acme", Role: "partner", Grants: []client.Grant{{Table: "ledger", Columns: []string{"id"}, Where: []client.Condition{{Column: "id", Op: ">=", Value: []byte("100")}}}}}
+	newPartner := func() *client.Client {
+		key := must.Get(f.client.CreateKey(ctx, acme))
+		return must.Get(client.New(client.Config{URLs: f.cluster.URLs(), Key: key.Key}))
+	}
+	partner, req := newPartner(), client.ExportRequest{Table: "ledger", Snapshot: "night", IdleSeconds: new(2.0)}
+	export := must.Get(partner.CreateExport(ctx, req))
+	f.awaitEndOf(t, export.ID)
+	await(t, "the nodes to refuse it", func() bool {
+		return client.CodeOf(partner.Download(ctx, export, io.Discard, client.DownloadOptions{Renew: client.NoRenewal})) == client.SnapshotExpired
+	})
+	unnamed := export
+	unnamed.SliceID = ""
+	continues := func(c *client.Client) bool {
+		return must.Get(c.Continues(ctx, unnamed, must.Get(c.CreateExport(ctx, req))))
+	}
+	noError(t, partner.Download(ctx, export, io.Discard, client.DownloadOptions{}))
+	must.Equal(t, "whether its key continues it without a slice id", continues(partner), true)
+
+	must.Get(f.client.ChangeKey(ctx, "acme", client.KeyChange{MaxExports: new(9)}))
+	noError(t, partner.Download(ctx, export, io.Discard, client.DownloadOptions{}))
+	must.Equal(t, "whether a changed key does", continues(partner), false)
+
+	noError(t, f.client.DeleteKey(ctx, "acme"))
+	must.Equal(t, "whether a new key of that name does", continues(newPartner()), false)
+}
+
+// Nodes of release 0.6 give no slice id, and those with another secret give another.
+func TestAPullGoesOnUnderAnExportWithAnotherSliceID(t *testing.T) {
+	f, night := newNightFixture(t)
+	file := t.TempDir() + "/copy.ndjson"
+	cmd, saved := f.startSlowPull(t, file, 0, "--snapshot", "night")
+	killPull(t, cmd, file)
+	noError(t, f.client.DeleteExport(t.Context(), saved.Export.ID))
+	state := strings.Replace(readText(t, file+".part.json"), `"slice_id":"`, `"slice_id":"other`, 1)
+	noError(t, os.WriteFile(file+".part.json", []byte(state), 0o600))
+	_, said := f.run(t, 0, "pull", "ledger", "-o", file, "--snapshot", "night", "--json")
+	must.Equal(t, "what it said", said, "")
+	wantFile(t, file, night)
+}
+
 // Exports that run out while nothing arrives are an outage like any other, which a run outlasts for as long as --retry-for says.
 func TestARunOutlastsManyExportsThatBringNothing(t *testing.T) {
 	t.Parallel()

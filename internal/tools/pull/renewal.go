@@ -166,7 +166,10 @@ func (r *run) inherit(ctx context.Context, export client.Export) error {
 	if s.Earlier == nil {
 		return nil
 	}
-	continues := s.Earlier.SameBytes(export)
+	continues, err := r.Client.Continues(ctx, *s.Earlier, export)
+	if err != nil {
+		return err
+	}
 	if at := s.Mark.Offset; continues && at > 0 && at < export.Bytes { // another release may cut pieces elsewhere
 		pieces, err := r.Client.Pieces(ctx, export.ID, at)
 		if err != nil {
