@@ -19,10 +19,29 @@
 | A hash of the whole export | No node has one before it has rendered every piece. |
 | **The recipe's id, keyed by the cluster's secret** | It needs nothing stored, and no new cluster version. |
 
-**Fix.** An active export has a `slice_id`. `pull`, the Go client and `sync` keep bytes only if that and the instant are the same, and take a missing one as different.
+**Fix.** An active export has a `slice_id`. `pull`, the Go client and `sync` keep bytes only if that and the instant are the same, or by [a second proof](#what-that-fix-broke).
 `sync` then compares the rows, and publishes nothing if they prove to be the same. So a target of release 0.6 is checked without its `--then` running again. The name of a folder's Parquet file now has its SHA-256 in place of its checksum.
 
-**Cost.** A download cannot go on under a new export if either was described by a node of release 0.6, or if the cluster's secret has changed between them. `pull` and `sync` then start that table again, and the Go client returns the export's end.
+### What that fix broke
+
+Another model-run tester found three regressions, before any release had them.
+
+| How it showed | Cause |
+|---|---|
+| The Go client refused to renew for a grant with both `where` and `columns`, at 11 of 138 MB, in 3 runs of 3. | Its renewal named the columns, which the first request had not. With hidden conditions that is another recipe. |
+| Against nodes of release 0.6, `pull` started from byte 0 at every renewal and never ended, in 2 runs of 2. | They give no `slice_id`. We had counted on one restart, and overlooked a download that is longer than any lease. By reading, nodes with different secrets would have done the same. |
+| `sync` exited with 3 on a PostgreSQL target that release 0.6 wrote, once the schedule's latest snapshot had ended. | It needed a `slice_id` even to compare the target with its own record. |
+
+**Fix.** A different or missing `slice_id` proves nothing, so there is now a second proof: one key asked for the same rows and columns, and has the same revision.
+The option's flaw above is closed by asking for the earlier export with the present key, since a partner sees no export of a deleted namesake. If the key has changed, the Go client also tries its request without the columns.
+Proving the bytes so far by the new export's digests was rejected. The nodes would render all of them again within each lease, and a stream no longer has its bytes.
+
+`sync` compares a PostgreSQL table with its own record without a `slice_id`, and by its hashes if it has them.
+
+**Cost.** Such a renewal makes one more request. A download still starts again if its key has changed and there is no common `slice_id`.
+Nodes of release 0.5 give no revision, so against them a grant that changes between two exports shows only in the totals. A table that release 0.6 wrote also has only its totals once its snapshot has ended, but no rows could be fetched then anyway.
+
+**Tests.** `client.TestAnUnchangedKeyProvesOneFileWithoutASliceID`, `e2e.TestAPartnersDownloadGoesOnForAsLongAsItsGrantIsTheSame`, `e2e.TestAPullGoesOnUnderAnExportWithAnotherSliceID` and `week.TestPostgreSQLWithoutHashesHoldsASchedulesLatestAfterThatHasEnded`.
 
 ## `sync`'s proof in PostgreSQL
 

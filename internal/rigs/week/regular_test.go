@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrytide/tidemark/internal/format/checksumtest"
 	"github.com/quarrytide/tidemark/internal/format/schema"
@@ -23,6 +24,10 @@ func cancellingStatuses() (first, second string) {
 	return checksumtest.Statuses(func(status string) uint64 { return schema.Checksum([]byte(strings.Join(tasks(status), "\n") + "\n")) })
 }
 
+// asRelease06 leaves the records of a sync of one table as that release wrote them.
+const asRelease06 = `UPDATE _tidemark_tables SET description = convert_to((convert_from(description, 'UTF8')::jsonb - 'row_hashes' - 'slice_id')::text, 'UTF8');
+	UPDATE _tidemark_sync SET copy = convert_to((convert_from(copy, 'UTF8')::jsonb #- '{tables,0,slice_id}')::text, 'UTF8')`
+
 func TestPostgreSQLKeepsNoWrongRowsThatHaveTheRightChecksum(t *testing.T) {
 	d := newDatabase(newRig(t, 1, 4), "")
 	before, after := cancellingStatuses()
@@ -38,13 +43,23 @@ func TestPostgreSQLKeepsNoWrongRowsThatHaveTheRightChecksum(t *testing.T) {
 	d.says(0, "someone has altered it", "--snapshot", "monday")
 	must.Equal(t, "the status after an update by hand", d.sql("SELECT DISTINCT status FROM tasks"), after)
 
-	const asRelease06 = `UPDATE _tidemark_tables SET description = convert_to((convert_from(description, 'UTF8')::jsonb - 'row_hashes' - 'slice_id')::text, 'UTF8');
-		UPDATE _tidemark_sync SET copy = convert_to((convert_from(copy, 'UTF8')::jsonb #- '{tables,0,slice_id}')::text, 'UTF8')`
 	d.sql(asRelease06)
 	must.Equal(t, "right rows without hashes are up to date", d.says(0, "", "--snapshot", "monday").UpToDate, true)
 	d.sql("UPDATE tasks SET status = '" + before + "'")
 	must.Equal(t, "wrong rows without hashes are up to date", d.says(0, "", "--snapshot", "monday").UpToDate, false)
 	must.Equal(t, "their status", d.sql("SELECT DISTINCT status FROM tasks"), after)
+}
+
+func TestPostgreSQLWithoutHashesHoldsASchedulesLatestAfterThatHasEnded(t *testing.T) {
+	d := newDatabase(newRig(t, 1, 4), "")
+	soon, interval := soonAndSeldom()
+	d.schedule("nightly", fmt.Sprint("@every ", interval))
+	taken := d.sync(0, append(d.args(), "--snapshot", "nightly@"+soon.UTC().Format(time.RFC3339), "--max-late", "1m")...).Snapshot
+	must.Do(d.admin.DeleteSnapshot(t.Context(), taken))
+	d.sql(asRelease06)
+	must.Equal(t, "up to date", d.says(0, "", "--snapshot", "nightly").UpToDate, true)
+	d.sql("DELETE FROM accounts")
+	d.says(3, "snapshot expired", "--snapshot", "nightly")
 }
 
 func (r *rig) asAdmin(command string) {

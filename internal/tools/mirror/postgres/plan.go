@@ -5,6 +5,7 @@ package postgres
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -85,9 +86,14 @@ func (p *plan) reshapes() bool {
 	return p.addsKey() || len(p.drop)+len(p.add)+len(p.loosen)+len(p.harden) > 0
 }
 
+// recordsWanted reports whether the last sync left the same description there.
+func (p *plan) recordsWanted() bool {
+	return p.found != nil && p.found.last != nil && reflect.DeepEqual(p.found.last.Table, p.want)
+}
+
 // wasGivenWanted reports whether the last sync put the same slice there, and left the means to prove that it still is. The caller compares their instants.
 func (p *plan) wasGivenWanted() bool {
-	return p.found != nil && p.found.last != nil && p.found.last.Is(p.want) && p.found.last.Hashes != ""
+	return p.recordsWanted() && p.want.SliceID != "" && p.found.last.Hashes != ""
 }
 
 // kept returns the layout without the columns that are yet to be added.

@@ -78,9 +78,10 @@ func (t *Target) Open(ctx context.Context) (_ mirror.Copy, memo mirror.Memo, err
 }
 
 // Intact implements [mirror.Target]. It reads every row, and leaves it to Take to say what is wrong.
+// A copy without hashes has no slice either, so it is checked here only once its snapshot has ended, and its totals are all that is left.
 func (t *Target) Intact(ctx context.Context) (bool, error) {
 	plans, err := t.plan(ctx, t.held.Tables)
-	if err != nil || slices.ContainsFunc(plans, func(p *plan) bool { return p.reshapes() || !p.wasGivenWanted() }) {
+	if err != nil || slices.ContainsFunc(plans, func(p *plan) bool { return p.reshapes() || !p.recordsWanted() }) {
 		return false, t.explain(err)
 	}
 	for _, p := range plans {
