@@ -39,17 +39,18 @@ Taking the version from the log, and only the values from the totals, was reject
 
 **The cost.** Each write makes four more multiplications, and each segment has nine more bytes in the state. A mending that cannot fill a hole traces the log up to three times more.
 
-**Tests.** `whole.TestARowIsMendedFromBeneathABadBlockThatNeverHadIt`, `replica.TestAVersionBeneathABadBlockIsBroughtForwardAndTakenOnlyIfTheSumsProveIt` and `ranges.TestOnlyTheRowsAtTheirOwnVersionsAreProved`.
+**Tests.** `whole.TestARowIsMendedFromBeneathABadBlockThatNeverHadIt`, `replica.TestAVersionBeneathABadBlockIsNotBroughtForward` and `ranges.TestOnlyTheRowsAtTheirOwnVersionsAreProved`.
 
 ## Two gaps in the proof by sums
 
 **A deleted neighbour.** A model-run tester showed on real nodes that one deleted row defeated it. Pages carried no deletions, and a lookup stepped past the deletion into the bad block, so every guess had the deleted row.
-A page now names the deletions that no bad block can have replaced. The test is `whole.TestARowIsMendedFromBeneathABadBlockThatHadDeletions`.
+A page now names the deletions that no bad block can have replaced. The test is `peerview.TestAPageNamesADeletionOverABadBlock`.
 
 **A new column.** The same tester saw by reading that a wrong row could pass. An update that is traced over an older version gets the right timestamp, and the totals of a segment that is not yet converted leave a new column out.
 `ranges.TestNoRowIsProvedByTotalsThatLackOneOfItsColumns` showed that. Such a segment now proves nothing, and nor does one that still has a dropped column's values.
 
 **Both were later narrowed.** [Totals proved wrong rows](mending-proves-old-rows.md), so no guess is now brought forward, and none is taken from before a deletion.
+A page still names its deletions, since a deleted row would spoil the guess at a neighbour that was written after the deletion.
 
 ## What is left
 
