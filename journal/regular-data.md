@@ -31,6 +31,20 @@ Seed 1 on 0.6 and the first run of the test had 600 batches of entries. That too
 The first two runs on 0.6 had `--give-up-after 1m`. No night passed as a whole, with or without the fixes: the gates above are those of correctness, and the latency gates failed or were void on the busy machine.
 Exports took up to 30 s to create on 0.6, and up to 58 s with the fixes and a killed export node. So a first run with the fixes and a limit of a minute had only 3 copies of 24 in time, as one on 0.6 had 2. The likely cause is that export nodes give way on a full machine, but that was not checked.
 
+### On a machine of 32 cores
+
+    tidemark bench --dev 5 --export-nodes 2 --regular --memory-bytes 32MiB --drop-every 20s --kill-after 10s --kill-for 10s --node-procs 3 \
+        --storage-cpus 0-13 --export-cpus 14-21 --load-cpus 22-25 --partner-cpus 26-31 FLAGS
+
+Commit `5bd030d7` ran one night of each kind, with 48 staggered partners, 12 of them on slices, and 10,000 reads and row writes a second.
+
+| Further flags | Right copies | Link drops | Transactions committed | Longest wait | Cleanup | Write p99 before and in the night |
+|---|--:|--:|--:|--:|--:|--:|
+| `--kill-node 6`, an export node | 48 of 48 | 116 | 46,749 of 46,749 | 42.9 s | 4.4 s | 100 and 90 ms |
+| `--large-every 0 --kill-node 2`, a storage node | 48 of 48 | 115 | 44,499 of 44,499 | 41.4 s | 6.6 s | 14 and 285 ms |
+
+No write was lost, and all 4.7 million reads were right. Both nights were void for latency, since the host took up to 10% of the CPU. The second's slow writes were not traced, and its stores had very little memory.
+
 ## What failed first
 
 - **Both patterns at once do not stop writes.** A flush that has a changed status and new rows makes one file that spans the earlier flushes, so Pebble compacts them. The suite's first try passed on 0.6, and its compaction log showed this. So the suite has one phase after the other, and the bench needs two nights.

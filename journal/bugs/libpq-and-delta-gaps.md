@@ -4,7 +4,7 @@
 
 | Bug | How it shows | Cause |
 |---|---|---|
-| Variables are ignored | `PGSSLCRL` has no effect, so a revoked certificate passes. By reading, nor has `PGHOSTADDR`. | pgx does not read them, and we do not refuse them. |
+| Variables are ignored | `PGSSLCRL` has no effect, so a revoked certificate passes. By reading, nor has `PGHOSTADDR`. | pgx does not read them. **Fixed:** seven such variables, and `~/.postgresql/root.crl`, are now refused by name. Checking a list ourselves would be a feature. |
 | URLs are refused | `keepalives`, `gssencmode`, `hostaddr`, `sslcrl` and three more options work in `psql`, and fail in `sync`. `follow` reads URLs in the same way. | pgx sends the options that it does not know to the server, as settings. |
 | A change data feed cannot be read | After a partner has enabled one, `sync` succeeds, but deltalake's `load_cdf` fails for that version (2 of 2). | Our `remove` actions lack `size`, `partitionValues` and `extendedFileMetadata`. |
 | `verify` rejects a first checkpoint | A partner checkpoints version 0, and `verify` calls that damaged, also after the next `sync` (2 of 2). | `deltalog.Hint` returns 0 both for version 0 and for unreadable text. |
@@ -18,4 +18,4 @@ The review also listed smaller mismatches, of which it ran only the first.
 - `follow` makes no failover slot, so a failover needs `--recopy`.
 - age's plugin recipients are refused with misleading advice.
 
-**Tests.** `pgdial.TestARevokedCertificateIsRefusedOrElseTheListIs`, `pgdial.TestTheOptionsOfLibpqAreNotSentToTheServerAsSettings` and `week.TestAPartnerMayCheckpointTheFirstVersionAndKeepAChangeDataFeed` are marked as expected to fail. The smaller mismatches have no test yet.
+**Tests.** `pgdial.TestARevokedCertificateIsRefusedOrElseTheListIs` and `pgdial.TestASecuritySettingThatWouldBeIgnoredIsRefusedByName` hold the fix. `pgdial.TestTheOptionsOfLibpqAreNotSentToTheServerAsSettings` and `week.TestAPartnerMayCheckpointTheFirstVersionAndKeepAChangeDataFeed` are marked as expected to fail. The smaller mismatches have no test yet.

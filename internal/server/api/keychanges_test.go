@@ -4,8 +4,8 @@ import (
 	"context"
 	"io"
 	"net/http/httptest"
-	"strings"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 

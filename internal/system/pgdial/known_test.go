@@ -61,10 +61,26 @@ func TestARevokedCertificateIsRefusedOrElseTheListIs(t *testing.T) {
 		go func() { _ = server.Handshake() }() // the client's verdict is what counts
 		return tls.Client(near, config.TLSConfig).Handshake() == nil
 	}
-	known.Bug(t, "libpq-and-delta-gaps", func() error {
-		if accepts() {
-			return known.Broken("PGSSLCRL is ignored, and a revoked certificate passes")
-		}
-		return nil
-	})
+	must.Equal(t, "whether a revoked certificate passes", accepts(), false)
+}
+
+func TestASecuritySettingThatWouldBeIgnoredIsRefusedByName(t *testing.T) {
+	refusalNames := func(t *testing.T, name string) bool {
+		_, err := Parse("postgres://test@127.0.0.1/books", "test")
+		return err != nil && strings.Contains(err.Error(), name)
+	}
+	for setting, refused := range map[string]bool{
+		"PGSSLCRLDIR=lists": true, "PGREQUIREPEER=postgres": true, "PGHOSTADDR=127.0.0.2": true, "PGREQUIRESSL=1": true, "PGREQUIRESSL=0": false,
+		"PGGSSENCMODE=require": true, "PGGSSENCMODE=disable": false, "PGSSLMINPROTOCOLVERSION=TLSv1.3": true, "PGSSLMINPROTOCOLVERSION=TLSv1.2": false,
+	} {
+		t.Run(setting, func(t *testing.T) {
+			name, value, _ := strings.Cut(setting, "=")
+			t.Setenv(name, value)
+			must.Equal(t, "whether it is refused", refusalNames(t, name), refused)
+		})
+	}
+	t.Setenv("HOME", t.TempDir())
+	folder := filepath.Join(os.Getenv("HOME"), ".postgresql")
+	must.Do(os.Mkdir(folder, 0o700), os.WriteFile(filepath.Join(folder, "root.crl"), nil, 0o600))
+	must.Equal(t, "whether the default list is refused", refusalNames(t, "root.crl"), true)
 }

@@ -33,6 +33,9 @@ func Parse(location, application string) (*pgx.ConnConfig, error) {
 	if end := strings.IndexAny(rest, "/?#"); end >= 0 && strings.Contains(rest[end:], "@") {
 		return nil, errors.New("the URL of PostgreSQL has an @ after its host: " + advice)
 	}
+	if err := refuseIgnored(); err != nil {
+		return nil, err
+	}
 	config, err := pgx.ParseConfig(location)
 	if err != nil {
 		return nil, errors.New("the URL of PostgreSQL cannot be read, or names a file that cannot: " + advice)
