@@ -12,7 +12,7 @@ All runs below were on eight cores that others kept at a load of 25 to 65, so th
 | Nodes | Result |
 |---|---|
 | Release 0.6 | **Both bugs, in one run.** Three slices of seven had an old status, from 15 s on. At 45 s, after about 150,000 rows, two nodes logged "level 0 is too deep", and a pin got no answer for two minutes. The report took 5 minutes, most of them in timeouts. |
-| Release 0.6, seed 2 | Two nodes logged "level 0 is too deep", and the client stood still for six minutes. The suite had no limit on that wait, so it was interrupted. It has one now, which no run has reached yet. |
+| Release 0.6, seed 2 | **Both bugs.** Five copies had an old status. Two nodes logged "level 0 is too deep", and the client stood still for six minutes. The suite had no limit on that wait, so it was interrupted. It has one now, which no run has reached yet. |
 | With the fixes | Every promise held, in two runs of `e2e.TestPromisesHoldWithRegularData`. |
 
 Seed 1 on 0.6 and the first run of the test had 600 batches of entries. That took 130 s, so there are now 480, which took 87 s on four of the crowded cores.
