@@ -34,6 +34,6 @@ A second model-run tester found three holes in the first version, each in 2 of 2
 
 **What it costs.** One more request for each load that adds rows. Two changes of the catalog for each load of changes, and one more read of each file to see that its record is of its present bytes. A table that release 0.6 loaded needs `--assume-base` once, and changes without a record need it each time.
 
-**What it does not see.** Other writes to the table, and a slice that differs only in its columns, which may rightly change, or in a grant's conditions, which a partner is not shown.
+**What it does not see.** Other writes to the table, and a slice that differs only in its columns, which may rightly change, or in a grant's conditions, which a partner is not shown. `pull.TestChangesUnderTwoGrantsLeadToDifferentCopies` is expected to fail.
 
 **The tests** are `load.TestChangesApplyOnlyToTheRowsThatTheyLeadFrom`, `load.TestAssumeBaseOverridesNoMismatch`, `load.TestALoadLeavesNoLabelThatItMakesUntrue`, `pull.TestASliceIsNamedByItsConditionsInAnyOrder`, `week.TestLoadAppliesChangesOnlyToTheirOwnSlice`, `api.TestAWriterLabelsItsOwnTables`, and `week.TestLoadAppliesChangesInEveryFormat`, which takes each kind of file from `pull`.

@@ -65,7 +65,7 @@ func TestARevokedCertificateIsRefusedOrElseTheListIs(t *testing.T) {
 }
 
 func TestASecuritySettingThatWouldBeIgnoredIsRefusedByName(t *testing.T) {
-	refusalNames := func(t *testing.T, name string) bool {
+	refusalNames := func(name string) bool {
 		_, err := Parse("postgres://test@127.0.0.1/books", "test")
 		return err != nil && strings.Contains(err.Error(), name)
 	}
@@ -76,11 +76,11 @@ func TestASecuritySettingThatWouldBeIgnoredIsRefusedByName(t *testing.T) {
 		t.Run(setting, func(t *testing.T) {
 			name, value, _ := strings.Cut(setting, "=")
 			t.Setenv(name, value)
-			must.Equal(t, "whether it is refused", refusalNames(t, name), refused)
+			must.Equal(t, "whether it is refused", refusalNames(name), refused)
 		})
 	}
 	t.Setenv("HOME", t.TempDir())
 	folder := filepath.Join(os.Getenv("HOME"), ".postgresql")
 	must.Do(os.Mkdir(folder, 0o700), os.WriteFile(filepath.Join(folder, "root.crl"), nil, 0o600))
-	must.Equal(t, "whether the default list is refused", refusalNames(t, "root.crl"), true)
+	must.Equal(t, "whether the default list is refused", refusalNames("root.crl"), true)
 }
