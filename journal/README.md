@@ -58,6 +58,7 @@ Some entries keep words that the code and the manual no longer use.
 | [passing-the-night](passing-the-night.md) | Where the settlement night's time goes, and observers that make way for partners | Their putting work off, by [observing-effects](observing-effects.md) |
 | [saturated-tier](saturated-tier.md) | Why export nodes with too much to do all but stopped, and what a gigabyte of slices costs | |
 | [last-settlement](last-settlement.md) | The scans after a zone was lost, three more seeds, other shapes of table, and 64,000 ranges | |
+| [cost-of-the-fixes-after-0.6](cost-of-the-fixes-after-0.6.md) | What the fixes after release 0.6 cost a night | |
 | [cost-of-the-fixes-after-0.4](cost-of-the-fixes-after-0.4.md) | What the fixes after release 0.4 cost a night | |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes after releases 0.2 and 0.3 cost a night | The reads that it measured, by [confirming-reads](confirming-reads.md) |
 | [scale](scale.md) | Hundreds of nodes, and tens of thousands of ranges | Its way of limiting a node's peers was replaced by [replica sets](replica-sets.md). |

@@ -33,12 +33,13 @@ func Parse(location, application string) (*pgx.ConnConfig, error) {
 	if end := strings.IndexAny(rest, "/?#"); end >= 0 && strings.Contains(rest[end:], "@") {
 		return nil, errors.New("the URL of PostgreSQL has an @ after its host: " + advice)
 	}
-	if err := refuseIgnored(); err != nil {
-		return nil, err
-	}
 	config, err := pgx.ParseConfig(location)
 	if err != nil {
 		return nil, errors.New("the URL of PostgreSQL cannot be read, or names a file that cannot: " + advice)
+	}
+	usesTLS := config.TLSConfig != nil || slices.ContainsFunc(config.Fallbacks, func(f *pgconn.FallbackConfig) bool { return f.TLSConfig != nil })
+	if err := refuseIgnored(usesTLS); err != nil {
+		return nil, err
 	}
 	config.RuntimeParams["client_encoding"] = "UTF8"
 	if config.RuntimeParams["application_name"] == "" {

@@ -71,7 +71,7 @@ func TestASecuritySettingThatWouldBeIgnoredIsRefusedByName(t *testing.T) {
 	}
 	for setting, refused := range map[string]bool{
 		"PGSSLCRLDIR=lists": true, "PGREQUIREPEER=postgres": true, "PGHOSTADDR=127.0.0.2": true, "PGREQUIRESSL=1": true, "PGREQUIRESSL=0": false,
-		"PGGSSENCMODE=require": true, "PGGSSENCMODE=disable": false, "PGSSLMINPROTOCOLVERSION=TLSv1.3": true, "PGSSLMINPROTOCOLVERSION=TLSv1.2": false,
+		"PGGSSENCMODE=require": true, "PGGSSENCMODE=disable": false, "PGSSLMINPROTOCOLVERSION=TLSv1.3": true, "PGSSLMINPROTOCOLVERSION=tlsv1.2": false,
 	} {
 		t.Run(setting, func(t *testing.T) {
 			name, value, _ := strings.Cut(setting, "=")
@@ -83,4 +83,6 @@ func TestASecuritySettingThatWouldBeIgnoredIsRefusedByName(t *testing.T) {
 	folder := filepath.Join(os.Getenv("HOME"), ".postgresql")
 	must.Do(os.Mkdir(folder, 0o700), os.WriteFile(filepath.Join(folder, "root.crl"), nil, 0o600))
 	must.Equal(t, "whether the default list is refused", refusalNames("root.crl"), true)
+	t.Setenv("PGSSLMODE", "disable")
+	must.Equal(t, "whether it is refused without TLS", refusalNames("root.crl"), false)
 }
