@@ -13,3 +13,5 @@ The earlier test had deletions too, and passed. We suppose that its store compac
 A compaction would have done as well, but it needs room for the levels beneath and fails at their bad blocks. The cost is one look at each table's properties at those starts. A write that had already built on a revived row stays as it is.
 
 **The tests** are `store.TestEveryRowIsRightOnceItsBadBlocksAreDropped` and `store.TestRowsThatAFileOfAnEarlierReleaseHasDeletedStayDeleted`, in which 499 of 500 deleted rows come back at a start that does not look.
+
+**A rescue skipped the repair,** as a model-run tester found by reading, since it opens a store without a version. Such a store is now searched too, and `store.TestThoseRowsStayDeletedInAStoreOfNoKnownVersion` has that.

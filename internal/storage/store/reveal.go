@@ -14,8 +14,9 @@ const revealedSince base.Version = 7
 
 // revealDeletions copies each file again that may have been [Store.Rewrite]'s work in release 0.5. That marked the file's
 // deletions as obsolete, so readers would pass over them to the rows beneath. The database must not be open yet.
+// A store of no known version, as in a rescue, may have such files too.
 func (s *Store) revealDeletions() error {
-	if s.cfg.Version == nil || s.cfg.Version() >= revealedSince {
+	if s.cfg.Version != nil && s.cfg.Version() >= revealedSince {
 		return nil
 	}
 	names, err := s.cfg.FS.List(s.cfg.Dir)

@@ -11,8 +11,8 @@ import (
 	"github.com/quarrytide/tidemark/internal/storage/statemachine"
 )
 
-func TestRowsThatAFileOfAnEarlierReleaseHasDeletedStayDeleted(t *testing.T) {
-	const rows = 1000
+// filesOfAnEarlierRelease returns a store in which a file that release 0.5 has rewritten deletes half of some rows.
+func filesOfAnEarlierRelease(rows int) vfs.FS {
 	fs := vfs.NewMem()
 	s := must.Get(Open(latestConfig(fs, true))) // which compacts nothing
 	for _, deletes := range []bool{false, true} {
@@ -31,7 +31,12 @@ func TestRowsThatAFileOfAnEarlierReleaseHasDeletedStayDeleted(t *testing.T) {
 	options.WritingToLowestLevel = true // as release 0.5 had it
 	must.Do(s.prepareCopy(fs.PathBase(s.pathOf(s.TableFiles()[1])), options, func([]statemachine.Interval) bool { return true }))
 	must.Do(s.Close())
+	return fs
+}
 
+func TestRowsThatAFileOfAnEarlierReleaseHasDeletedStayDeleted(t *testing.T) {
+	const rows = 1000
+	fs := filesOfAnEarlierRelease(rows)
 	count := func(version base.Version) int {
 		cfg := latestConfig(fs, true)
 		cfg.Version = func() base.Version { return version }
@@ -43,4 +48,13 @@ func TestRowsThatAFileOfAnEarlierReleaseHasDeletedStayDeleted(t *testing.T) {
 	for _, version := range []base.Version{5, 6, revealedSince} {
 		must.Equal(t, fmt.Sprint("the rows at version ", version), count(version), rows/2)
 	}
+}
+
+func TestThoseRowsStayDeletedInAStoreOfNoKnownVersion(t *testing.T) {
+	const rows = 1000
+	cfg := latestConfig(filesOfAnEarlierRelease(rows), true)
+	cfg.Version = nil
+	s := must.Get(Open(cfg))
+	defer s.Close()
+	must.Equal(t, "the rows", countRecords(s), rows/2)
 }
