@@ -145,7 +145,11 @@ func (r *rig) vouchAt(n *localcluster.Node) {
 func (r *rig) vouchUntil(n *localcluster.Node, path string) {
 	r.t.Helper()
 	await(r.t, "the node to serve on an operator's word", func() bool {
-		_ = command(r.t, r.Cluster, "nodes", "vouch", "--url", n.URL, "--secret-file", r.SecretFile(), "--retry-for", "1s").Run()
+		vouch := command(r.t, r.Cluster, "nodes", "vouch", "--url", n.URL, "--secret-file", r.SecretFile(), "--retry-for", "1s")
+		noError(r.t, vouch.Start())
+		impatience := time.AfterFunc(20*time.Second, func() { _ = vouch.Process.Kill() }) // it would watch the ranges for longer than this waits
+		_ = vouch.Wait()
+		impatience.Stop()
 		a, _ := r.try(time.Second, n, http.MethodGet, path, "")
 		return a.status == http.StatusOK
 	})

@@ -10,12 +10,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrytide/tidemark/client"
+	"github.com/quarrytide/tidemark/internal/cluster/identity"
 	"github.com/quarrytide/tidemark/internal/system/wait"
 )
 
-// wordTime is how long a command waits for the ranges that an operator's word should let go on. It allows for an election,
-// and for the ten seconds that a vouch may wait after a crash.
-const wordTime = 20 * time.Second
+const (
+	// wordTime is how long a command waits for the ranges that an operator's word should let go on. It allows for an election.
+	wordTime = 20 * time.Second
+	// vouchTime also allows for the longest that a vouch waits before it takes effect.
+	vouchTime = identity.FarewellLife + identity.LapseMargin + wordTime/2
+)
 
 func newNodesVouchCommand(flags *clientFlags) *cobra.Command {
 	cmd := &cobra.Command{
@@ -38,7 +42,7 @@ After a rollback that you made on purpose, it says that you accept that loss.`,
 		if err := printDone(cmd, flags, map[string][]uint32{"vouched": ids}, "vouched for %s", nameNodes(ids)); err != nil {
 			return err
 		}
-		reportRemainingOutages(cmd, c)
+		reportRemainingOutages(cmd, c, vouchTime)
 		return nil
 	})
 	return cmd
@@ -69,15 +73,15 @@ The node's data never counts again, and that cannot be undone. It is refused whi
 		if err := printDone(cmd, flags, given, message, id); err != nil {
 			return err
 		}
-		reportRemainingOutages(cmd, c)
+		reportRemainingOutages(cmd, c, wordTime)
 		return nil
 	})
 	return cmd
 }
 
 // reportRemainingOutages waits a while for every range to serve, and then says which do not. The word has been given whatever happens here.
-func reportRemainingOutages(cmd *cobra.Command, c *client.Client) {
-	ctx, cancel := context.WithTimeout(cmd.Context(), wordTime)
+func reportRemainingOutages(cmd *cobra.Command, c *client.Client, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), limit)
 	defer cancel()
 	var last client.Status
 	for {

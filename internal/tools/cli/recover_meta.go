@@ -27,7 +27,7 @@ func recoverMeta(cmd *cobra.Command, flags *clientFlags, c *client.Client, listi
 		return err
 	}
 	if planned.Plan == "" {
-		defer reportRemainingOutages(cmd, c)
+		defer reportRemainingOutages(cmd, c, wordTime)
 		return printDone(cmd, flags, planned, "the meta group has not lost its majority. To recover a table's ranges, name the table")
 	}
 	if open := slices.DeleteFunc(slices.Clone(planned.Loads), func(l client.OpenLoad) bool { return l.End != "" }); len(open) > 0 {
