@@ -44,3 +44,30 @@ Earlier releases do not wait, so no word counts below cluster version 7. The run
 `identity.TestNoSuccessorPassesOverARunThatWasVouchedFor` searches 95,173 states with runs elsewhere, vouches and time. It finds a fault if either word never lapses, if a vouch does not wait, or if it waits only for a marker.
 `identity.TestNoWordFitsWhileAnEarlierReleaseCanRunTheFolder` has the version.
 `whole.TestAClusterThatIsStoppedNodeByNodeKeepsItsVoters` now counts its 20 s from the farewell's lapse, and not from the vouch.
+
+## The marker lapsed during the restart
+
+**Found by** another model-run tester, in the fix above. Of three nodes, C went silent. Every table then waited for a vouch if A crashed, and twice more 0.8 s into its start, though it was started 3 s after each crash (2 runs of 2).
+So it did if A was started 8.5 s after one crash (1 of 1). Release 0.6 served through the loop.
+
+**The cause.** The lapse was judged only after the wait for the peers, which took 2.3 s beside a silent one, and a process renewed nothing until its store was open.
+
+**The fix.** A process that finds a marker which fits and has not lapsed renews it, once. A run that is vouched for has lasted 10.5 s, so the marker still lapses unless the node is started on the first machine during that run.
+That takes two processes of one node at once, and no lapse ever covered those: an original that is only cut off also renews its marker while its copy is vouched for.
+
+| Option that lost | Against |
+|---|---|
+| Renew for as long as the start waits | It needs another loop. A start that waits for over 10 s is not an ordinary restart. |
+| Renew only once a witness has answered | It needs a second way to ask the peers, since a round ends only when the silent one's time is up. |
+
+**What stays forced.** A process that hangs for over 10 s, and is then killed, has let its marker lapse. To its successor that is the same as a crash 10 s ago, since which the disk may have run elsewhere.
+
+**The tests.** `identity.TestARenewedMarkerPassesOverNoRunThatWasVouchedFor` searches 23,733 states with steps of 5.25 s, four runs, any number of crashes during a start, and no orderly stops.
+It finds a fault if a lapsed marker is renewed, or if the node is started beside its run elsewhere. `doublefaults.TestAMarkerOutlastsTheStartsThatFindIt` has the late start and the loop.
+
+`nodes vouch` watched the ranges for 20 s, and so could ask for a vouch that was about to take effect. It now watches for 40.5 s. Until the vouch takes effect, `status` still asks for one.
+
+## An open lead
+
+The same tester read that `VouchDelay` is zero beside a storage node that answers but is still starting, and so may never learn of the run. That process is no witness of any earlier word, but three export nodes could uphold a farewell without it.
+Nobody has shown a loss from this, and the model has no export nodes. The likely fix is to count such a peer as unaware while the folder has a farewell that could be granted.

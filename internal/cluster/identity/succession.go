@@ -17,9 +17,9 @@ import (
 const SuccessionsSince base.Version = 7
 
 const (
-	// MarkerLife is how soon after a crash a successor's run must begin.
+	// MarkerLife is how soon after a crash the next process must have found the marker.
 	MarkerLife = 10 * time.Second
-	// FarewellLife is the same after an orderly stop.
+	// FarewellLife is how soon after an orderly stop a successor's run must begin.
 	FarewellLife = 30 * time.Second
 	// LapseMargin allows for clocks that differ in their rates.
 	LapseMargin = 500 * time.Millisecond
@@ -59,6 +59,16 @@ func (w LastWord) Successor() uint64 { return w.Run + 1 }
 func (w LastWord) Fits(self Self, line uint64) bool {
 	return self.Version >= SuccessionsSince && w.Token == self.Token && w.Line == line && w.Seq <= self.Seq &&
 		w.Successor()%lineLength != 0 && !self.Alone && !self.Behind && !self.Moving
+}
+
+// Renew starts a marker's life afresh, for a process that it fits, and reports whether it could.
+// One that has lapsed stays so, since the folder may have run elsewhere meanwhile for long enough to be vouched for.
+func (w *LastWord) Renew(uptime time.Duration) bool {
+	if w.Farewell || uptime >= w.Lapse {
+		return false
+	}
+	w.Lapse = uptime + MarkerLife
+	return true
 }
 
 // Upheld reports whether a round of answers lets a process succeed the one that left a word, at some uptime of its machine.

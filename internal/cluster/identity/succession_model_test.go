@@ -15,6 +15,7 @@ import (
 // A successor must have every write of its line, and no other line may be numbered between it and its predecessor.
 // Package quorum's model shows that this is enough, unless an operator vouches. So in some searches a run may also be vouched for, or be on
 // another machine, and time passes. No process may then succeed one from before a line that was vouched for.
+// One search has no orderly stops, but finer steps of time, and processes that crash before their runs begin.
 
 const mostPeers = 3
 
@@ -26,10 +27,10 @@ type word struct {
 	replaces        bool
 }
 
-// steps counts the least time in which a marker lapses.
+// steps counts halves of the least time in which a marker lapses.
 type steps uint8
 
-func (s steps) time() time.Duration { return time.Duration(s) * (MarkerLife + LapseMargin) }
+func (s steps) time() time.Duration { return time.Duration(s) * (MarkerLife + LapseMargin) / 2 }
 
 type nodeDisk struct {
 	line, seq uint64
@@ -69,14 +70,17 @@ const (
 	farewellNeverLapses
 	vouchDoesNotWait
 	vouchForgetsTheFarewell
+	lapsedMarkerIsRenewed
+	copyStartsBesideTheRun
 )
 
 type successionSearch struct {
 	peers, starts         int
 	flaw                  successionFlaw
-	vouches               bool
+	vouches, crashLoops   bool
 	fault                 string
 	byMarker, byFarewells bool
+	renewed               bool
 }
 
 func (m *successionSearch) next(w successionWorld) (all []successionWorld) {
@@ -97,31 +101,47 @@ func (m *successionSearch) next(w successionWorld) (all []successionWorld) {
 		step(func(w *successionWorld) { m.restartPeer(w, i) })
 	}
 	if m.vouches {
-		step(passTime)
+		step(m.passTime)
 		step(m.vouch)
 		step(func(w *successionWorld) { w.elsewhere = w.elsewhere != (w.run == 0) })
 	} else if w.run != 0 && int(w.writes) < len(w.lineOf) {
 		step(m.write)
 	}
+	if m.crashLoops && (w.run == 0 && !w.elsewhere || m.flaw == copyStartsBesideTheRun) {
+		step(m.crashInStart)
+	}
 	for some := range uint8(1) << m.peers {
-		if w.run != 0 {
+		if w.run != 0 && !m.crashLoops {
 			step(func(w *successionWorld) { m.stop(w, some) })
-		} else if int(w.starts) < m.starts {
+		} else if w.run == 0 && int(w.starts) < m.starts {
 			step(func(w *successionWorld) { m.start(w, some) })
 		}
 	}
 	return all
 }
 
-// passTime takes one step. A running process renews its marker.
-func passTime(w *successionWorld) {
+// passTime takes the search's least time. A running process renews its marker.
+func (m *successionSearch) passTime(w *successionWorld) {
+	passed := steps(2)
+	if m.crashLoops {
+		passed = 1
+	}
 	for _, left := range []*word{&w.marker, &w.disk.farewell, &w.image.farewell} {
 		if left.run != 0 && (left.run != w.run || left != &w.marker) && left.age.time() < FarewellLife {
-			left.age++
+			left.age += passed
 		}
 	}
 	if w.run != 0 && w.ran.time() < FarewellLife {
-		w.ran++
+		w.ran += passed
+	}
+}
+
+// crashInStart renews the marker, even one that does not fit. Followed by time and a start, it is also a start that is slow.
+func (m *successionSearch) crashInStart(w *successionWorld) {
+	last, now := LastWord{Lapse: MarkerLife}, w.marker.age.time()
+	renewed := last.Renew(now)
+	if renewed || m.flaw == lapsedMarkerIsRenewed {
+		m.renewed, w.marker.age = m.renewed || now > 0, 0
 	}
 }
 
@@ -305,6 +325,21 @@ func TestNoSuccessorPassesOverARunThatWasVouchedFor(t *testing.T) {
 		"a vouch waits only for a marker to lapse": vouchForgetsTheFarewell,
 	} {
 		m, _ := successionSearch{peers: 1, starts: 3, vouches: true, flaw: flaw}.search()
+		must.Equal(t, fmt.Sprint("the fault if ", name), m.fault, "a successor passes over a line that was vouched for")
+	}
+}
+
+func TestARenewedMarkerPassesOverNoRunThatWasVouchedFor(t *testing.T) {
+	search := successionSearch{peers: 1, starts: 4, vouches: true, crashLoops: true}
+	m, states := search.search()
+	must.Equal(t, "the fault, and whether markers were renewed and taken", []any{m.fault, m.renewed, m.byMarker}, []any{"", true, true})
+	t.Log(states, "states")
+	for name, flaw := range map[string]successionFlaw{
+		"a marker that has lapsed is renewed":                  lapsedMarkerIsRenewed,
+		"the node is started while it runs on another machine": copyStartsBesideTheRun,
+	} {
+		search.flaw = flaw
+		m, _ := search.search()
 		must.Equal(t, fmt.Sprint("the fault if ", name), m.fault, "a successor passes over a line that was vouched for")
 	}
 }

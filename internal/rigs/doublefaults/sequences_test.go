@@ -2,6 +2,7 @@ package doublefaults
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -102,6 +103,28 @@ var sequences = []sequence{
 		time.Sleep(3 * time.Second)
 		each(s.zoneOf(s.b), (*whole.Machine).Start)
 	}},
+}
+
+// A start waits some seconds for a dead node's answer, and the marker must outlast that.
+func TestAMarkerOutlastsTheStartsThatFindIt(t *testing.T) {
+	for name, pauses := range map[string][]time.Duration{
+		"one late start":                 {9 * time.Second},
+		"three crashes during the start": slices.Repeat([]time.Duration{3 * time.Second}, 4),
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, whole.Options{Seed: *firstSeed, Storage: 3}, func(s *stage) {
+				s.mustCount(s.Storage...)
+				s.a.PowerOff()
+				for _, pause := range pauses {
+					s.b.Kill()
+					time.Sleep(pause)
+					s.b.Start()
+					time.Sleep(800 * time.Millisecond)
+				}
+				s.mustCount(s.Storage...)
+			})
+		})
+	}
 }
 
 func TestTwoOrdinaryFaultsNeedNoOperator(t *testing.T) {

@@ -74,6 +74,7 @@ func (k *Keeper) open() {
 }
 
 // Find returns the last process's word, if it left one that fits the log, or else nil. It has the peers asked to grant a farewell.
+// It renews a marker, which must outlast the wait for the peers, and a crash during that.
 func (k *Keeper) Find() *Word {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -88,6 +89,10 @@ func (k *Keeper) Find() *Word {
 	}
 	if word.Farewell {
 		k.cfg.Peers.Claim(word.Successor())
+	}
+	renewed := word.Renew(k.cfg.Clock.Uptime())
+	if renewed && word == marked {
+		k.marker.write(*word)
 	}
 	return word
 }
