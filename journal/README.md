@@ -48,6 +48,7 @@ Some entries keep words that the code and the manual no longer use.
 | [simulation](simulation.md) | Running the protocols in virtual time, and the bugs that this found | |
 | [whole-nodes](whole-nodes.md) | Running real nodes in one process, on simulated machines | |
 | [names](names.md) | One name for each thing, and what stays for old programs | |
+| [ci-on-eight-cores](ci-on-eight-cores.md) | CI as jobs with cores of their own, and a failure that was a full disk | |
 | [intermittent-tests](intermittent-tests.md) | Finding tests that fail only on a busy machine, and their causes | |
 | [fault-runs](fault-runs.md) | Long runs of the fault suite, and one-off checks | |
 | [regular-data](regular-data.md) | Regular data in the fault suite and the bench, and the two bugs that it finds in release 0.6 | |
